@@ -40,9 +40,7 @@ type caseSite struct {
 func newCaseSite(t *testing.T) *caseSite {
 	s := &caseSite{T: t, backend: webtest.NewBackend(catalog.Reference(2, 3)), fleet: must.Get(trust.NewAuthority()), now: sample.Now()}
 	s.Site = webtest.Serve(t, s.backend, web.Options{})
-	must.Do(s.fleet.Save(s.Server.Node.Data))
 	s.rule = must.Get(s.AddRule(t.Context(), api.RuleRequest{Text: "read gearbox bearing temp | alert if above 95 | snapshot only power", Confirm: true}))
-	fill(s.backend, nil)
 	return s
 }
 
@@ -73,6 +71,7 @@ func (s *caseSite) has(id string, want ...string) {
 }
 
 func (s *caseSite) export(id string, o client.CaseExport) (*zip.Reader, *export.Report) {
+	must.Do(s.fleet.Save(s.Server.Node.Data))
 	body := must.Get(s.ExportCase(s.Context(), id, o))
 	defer body.Close()
 	data, path := must.Get(io.ReadAll(body)), filepath.Join(s.TempDir(), "case.zip")
@@ -158,9 +157,9 @@ func TestCasesGoByFarmAndRole(t *testing.T) {
 	refused(t, errOf(responder.Case(ctx, theirs)), api.CodeNotFound, "there is no case")
 	refused(t, errOf(viewer.ChangeCase(ctx, ours, api.CaseRequest{Hold: new(false)})), api.CodeForbidden, "")
 	must.Get(responder.Attach(ctx, ours, api.Attachment{Name: "g"}))
-	body := must.Get(viewer.ExportCase(ctx, ours, client.CaseExport{}))
-	defer body.Close()
-	must.Get(io.ReadAll(body))
+	s.API = viewer
+	_, report := s.export(ours, client.CaseExport{})
+	equal(t, "problems of a viewer's export", fmt.Sprint(report.Problems), "[]")
 }
 
 func TestAttachedFilesAreBoundedAndOnlyDownloaded(t *testing.T) {
@@ -189,7 +188,11 @@ func TestAttachedFilesAreBoundedAndOnlyDownloaded(t *testing.T) {
 }
 
 func TestACaseExportsAsSignedEvidenceWithoutItsNotes(t *testing.T) {
+	if testing.Short() {
+		t.Skip("takes over a second")
+	}
 	s, ctx := newCaseSite(t), t.Context()
+	fill(s.backend, nil)
 	alert := sealed(t, s.backend, s.Site, "read gearbox bearing temp | rolling mean 2s | alert if above 95 | snapshot only power")
 	alert.State, alert.Revision, alert.Saved, alert.Review.Note = records.Complete, 1, alert.Time+sample.Minute, "SECRET review"
 	alert.Ack = &records.Ack{By: "ann", Note: "SECRET ack"}
@@ -236,7 +239,7 @@ func TestACaseSaysWhenItsRuleWasWatching(t *testing.T) {
 	start, cat := trend.PeriodOf(s.now)-20, s.backend.Config().Catalog
 	at := func(period int) sample.Time { return (start + trend.Period(period)).Start() }
 	var rows []trend.Row
-	for period, share := range []float64{1, 1, 1, 0.5, 0, 1, 1, 1, 1, 1, 1, 1} {
+	for period, share := range []float64{1, 1, 1, 0.5, 0, 1, 1, 1, 1, 1, 1, 1, 1} {
 		row := trend.Row{Group: sample.Group{Turbine: 1}, Period: start + trend.Period(period), Version: 1 << 60, Stats: make([]trend.Stat, cat.Kinds[0].Count)}
 		for i := range row.Stats {
 			row.Stats[i] = trend.Stat{Mean: 60, Min: 59, Max: 61, Count: uint32(600 * cat.Kinds[0].Hz)}
@@ -256,7 +259,9 @@ func TestACaseSaysWhenItsRuleWasWatching(t *testing.T) {
 			}
 			state.History = append(state.History, change)
 		}
-		status := records.RuleStatus{Rule: s.rule.ID, Version: 4, Since: at(9), Unjudged: sample.Spans{{From: at(10), To: at(11)}}}
+		change.At, change.Rule.Version, change.Rule.Plan.While = at(11), 5, []plan.Gate{{Sensors: []plan.Sensors{{Kind: 1}}}}
+		state.History = append(state.History, change)
+		status := records.RuleStatus{Rule: s.rule.ID, Version: 5, Since: at(12), Unjudged: sample.Spans{{From: at(9), To: at(10)}}}
 		state.Fleet.Farms = []model.Farm{{ID: 1, Rules: []records.RuleStatus{status}}}
 	})
 	id := s.open(api.CaseRequest{Add: []string{s.raise(1, 1, 1)}})
@@ -268,8 +273,8 @@ func TestACaseSaysWhenItsRuleWasWatching(t *testing.T) {
 		words string
 	}{
 		{0, "not watching: the rule had not"}, {1, "watching: "}, {3, "partly watching: some"}, {4, "not watching: the trends have no good sample"}, {5, "watching: "},
-		{6, "not watching: the rule was on trial"}, {7, "not watching: the rule left this turbine out"}, {8, "not known: the farm does not report"}, {9, "watching: "},
-		{10, "not known: the farm lost"}, {11, "watching: "}, {12, "not known: headquarters has no measured trends"},
+		{6, "not watching: the rule was on trial"}, {7, "not watching: the rule left this turbine out"}, {8, "watching: "}, {9, "not known: the farm lost"},
+		{10, "watching: "}, {11, "not known: the farm does not report"}, {12, "not watching: the trends have no good sample of an input"}, {13, "not known: headquarters has no measured trends"},
 	}
 	if len(table) != len(want) {
 		t.Fatalf("got %q", table)

@@ -5,6 +5,8 @@ import { PasswordDialog } from "./admin/accounts";
 import { AdminPage } from "./admin/page";
 import { AlertsPage } from "./alerts/page";
 import { ByHandPage } from "./byhand/list";
+import { CasesPage } from "./cases/list";
+import { CasePage } from "./cases/page";
 import { EventsPage } from "./events/page";
 import { FleetPage } from "./fleet";
 import { HandoverPage } from "./handover";
@@ -44,6 +46,7 @@ function SignIn() {
 
 function Page({ section, id, search }: { section: string; id?: string; search: URLSearchParams }) {
   if (section === "admin") return <AdminPage />;
+  if (section === "cases") return id ? <CasePage key={id} id={id} /> : <CasesPage search={search} />;
   if (section === "handover") return <HandoverPage />;
   if (section === "fleet") return <FleetPage />;
   if (section === "trends") return <TrendsPage search={search} />;
@@ -90,7 +93,7 @@ function Frame({ node }: { node: Node }) {
         <nav>
           <Brand />
           <div class="tabs">
-            {tab("alerts", "Alerts")}{tab("handover", "Handover")}{tab("snapshots", "Snapshots")}{tab("trends", "Trends")}{tab("events", "Events")}{tab("rules", "Rules")}{tab("fleet", "Fleet")}{tab("sensors", "Sensors")}{atHQ && node.you.role === "admin" && tab("admin", "Admin")}
+            {tab("alerts", "Alerts")}{tab("handover", "Handover")}{atHQ && tab("cases", "Cases")}{tab("snapshots", "Snapshots")}{tab("trends", "Trends")}{tab("events", "Events")}{tab("rules", "Rules")}{tab("fleet", "Fleet")}{tab("sensors", "Sensors")}{atHQ && node.you.role === "admin" && tab("admin", "Admin")}
           </div>
           <span class="where"><b>{atHQ ? "Headquarters" : `Farm ${node.farm}`}</b> {node.name}</span>
           {fleet && <span class={`pulse ${error ? "dead" : ""}`}>{error ? "Not live" : `${clock(fleet.now)} UTC`}</span>}

@@ -95,7 +95,7 @@ export async function up({ fleet = "", dir }) {
   });
   const hq = /headquarters +(\S+)/.exec(greeting)[1], token = readFileSync(join(folder, "admin/token"), "utf8").trim();
   return {
-    folder, hq, farm: /farm 1 +(\S+)/.exec(greeting)[1], token, api: apiOf(hq, token),
+    program, folder, hq, farm: /farm 1 +(\S+)/.exec(greeting)[1], token, api: apiOf(hq, token),
     /** Types a line of the console, such as "overheat 1 3". */
     command,
     /** Resumes every node that is still paused or cut off, and brings up every link that is still down. */

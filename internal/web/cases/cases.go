@@ -35,6 +35,11 @@ func New(core, fleet *serve.Core, alerts *alerts.Server, samples *samples.Server
 	return &Server{core, alerts, samples, fleet}
 }
 
+func isAbsent(err error) bool {
+	refusal, ok := errors.AsType[*api.Error](err)
+	return ok && refusal.Code == api.CodeNotFound || errors.Is(err, model.ErrNotFound)
+}
+
 func noCase(c *serve.Call, err error) error {
 	if errors.Is(err, model.ErrNotFound) {
 		return serve.NotFound("there is no case %s", c.PathValue("case"))
@@ -101,7 +106,7 @@ func (s *Server) List(c *serve.Call) (any, error) {
 	var wanted []model.Alert
 	for _, id := range ids {
 		a, err := s.alerts.FindAlert(c, id)
-		if refusal, ok := errors.AsType[*api.Error](err); ok && refusal.Code == api.CodeNotFound || errors.Is(err, model.ErrNotFound) {
+		if isAbsent(err) {
 			continue
 		} else if err != nil {
 			return nil, err

@@ -72,7 +72,11 @@ func (s *Server) Export(c *serve.Call) error {
 			isBegun = true
 			return use(one)
 		})
-		if refusal, ok := errors.AsType[*api.Error](err); !isBegun && (ok && refusal.Code == api.CodeNotFound || errors.Is(err, model.ErrNotFound) || errors.Is(err, model.ErrRefused)) {
+		switch {
+		case isBegun:
+		case errors.Is(err, model.ErrDeleted): // Its own words have the alert's review.
+			return "retention has deleted it", nil
+		case isAbsent(err) || errors.Is(err, model.ErrRefused):
 			return err.Error(), nil
 		}
 		return "", err
@@ -161,9 +165,7 @@ func (s *Server) subjectsOf(members []model.Alert) map[int]*subject {
 		for _, id := range turbines {
 			if subjects[id] = cmp.Or(subjects[id], &subject{}); a.ByHand == nil {
 				addOnce(&subjects[id].rules, a.Rule)
-				for _, read := range scope.Rule.Plan.Read {
-					addOnce(&subjects[id].read, read.Kind)
-				}
+				addOnce(&subjects[id].read, scope.Parts[0].Kinds...)
 			}
 			for _, part := range scope.Parts {
 				if part.Farm == a.Farm && slices.Contains(part.Turbines, id) {

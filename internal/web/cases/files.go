@@ -85,6 +85,22 @@ func readAttachment(c *serve.Call) (given api.Attachment, err error) {
 	return given, checkName(given.Name)
 }
 
+// enter counts a request among the downloads, and sets memory aside for it.
+func (s *Server) enter(c *serve.Call, bytes int64) (leave func(), err error) {
+	done, err := s.Downloading.Enter(c)
+	if err != nil {
+		return nil, err
+	}
+	if !s.Decoded.TryAcquire(bytes) {
+		done()
+		return nil, serve.TooMany("long downloads and files")
+	}
+	return func() {
+		s.Decoded.Release(bytes)
+		done()
+	}, nil
+}
+
 // Attach adds a file, and answers with its api.CaseFile.
 func (s *Server) Attach(c *serve.Call) error {
 	if err := c.Params().Done(); err != nil {
@@ -94,7 +110,7 @@ func (s *Server) Attach(c *serve.Call) error {
 	if err != nil {
 		return err
 	}
-	leave, err := s.Exporting.Enter(c) // That bounds the files in memory.
+	leave, err := s.enter(c, 4*api.MaxFileBytes) // As it is sent, while that grows, and decoded.
 	if err != nil {
 		return err
 	}
@@ -139,7 +155,7 @@ func (s *Server) Download(c *serve.Call) error {
 	if i < 0 {
 		return noFile(c)
 	}
-	leave, err := s.Downloading.Enter(c)
+	leave, err := s.enter(c, k.Files[i].Size)
 	if err != nil {
 		return err
 	}

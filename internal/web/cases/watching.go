@@ -3,6 +3,7 @@ package cases
 import (
 	"cmp"
 	"slices"
+	"strings"
 
 	"github.com/windsnap/windsnap/internal/catalog"
 	"github.com/windsnap/windsnap/internal/export"
@@ -32,7 +33,8 @@ type witness struct {
 type version struct {
 	model.RuleChange
 	covers bool
-	read   []plan.Sensors // Those that the turbine has.
+	// inputs has what the rule reads, and then each step's and gate's other sensors, as far as the turbine has those.
+	inputs [][]plan.Sensors
 }
 
 // watching tells when a rule was watching the turbine of a query.
@@ -57,17 +59,34 @@ func (s *Server) watching(c *serve.Call, cat *catalog.Catalog, q store.Query, ru
 			return nil, err
 		}
 		v := version{RuleChange: change, covers: then.Farm(q.Farm) != nil && slices.Contains(change.Rule.Plan.Watched(then, q.Farm), id)}
-		for _, read := range change.Rule.Plan.Read {
-			if v.covers && then.Has(then.Farm(q.Farm).Turbine(id), read.Kind) {
-				v.read, q.Kind = append(v.read, read), read.Kind
-				if err := s.countSamples(c, &w, cat, q); err != nil {
-					return nil, err
-				}
+		if v.covers {
+			v.inputs = inputsOf(&change.Rule.Plan, then, then.Farm(q.Farm).Turbine(id))
+		}
+		for _, input := range slices.Concat(v.inputs...) {
+			q.Kind = input.Kind
+			if err := s.countSamples(c, &w, cat, q); err != nil {
+				return nil, err
 			}
 		}
 		w.versions = append(w.versions, v)
 	}
 	return w.spans(rule, span), nil
+}
+
+func inputsOf(p *plan.Plan, cat *catalog.Catalog, turbine *catalog.Turbine) (inputs [][]plan.Sensors) {
+	add := func(all []plan.Sensors) {
+		if own := slices.DeleteFunc(slices.Clone(all), func(s plan.Sensors) bool { return !cat.Has(turbine, s.Kind) }); len(own) > 0 {
+			inputs = append(inputs, own)
+		}
+	}
+	add(p.Read)
+	for _, step := range p.Steps {
+		add(step.Other)
+	}
+	for _, gate := range p.While {
+		add(gate.Sensors)
+	}
+	return inputs
 }
 
 func (s *Server) countSamples(c *serve.Call, w *witness, cat *catalog.Catalog, q store.Query) error {
@@ -151,27 +170,50 @@ func (w *witness) at(v *version, t sample.Time) (state, reason string) {
 	case !w.measured.Has(t + 1):
 		return export.NotKnown, "headquarters has no measured trends of its sensors for this time"
 	}
-	least, most := 1.0, 0.0
-	for _, read := range v.read {
-		shares := w.shares[read.Kind][trend.PeriodOf(t)]
+	return w.bySamples(v, trend.PeriodOf(t))
+}
+
+// bySamples judges a period in which a version was in force.
+func (w *witness) bySamples(v *version, period trend.Period) (state, reason string) {
+	p, isWhole := &v.Rule.Plan, true
+	for _, input := range v.inputs {
+		least, most := w.extremes(input, period)
+		if most == 0 && p.LongestSilence() > 0 {
+			return export.Partly, "the trends have no good sample of an input, so at most silence could be tested"
+		} else if most == 0 {
+			return export.NotWatching, "the trends have no good sample of an input that it needs"
+		}
+		isWhole = isWhole && least >= wholeShare
+	}
+	if !isWhole {
+		return export.Partly, "some of its sensors' samples were missing or bad"
+	}
+	var provided []string
+	if len(p.While) > 0 {
+		provided = append(provided, `its "only while" held`)
+	}
+	if p.UsesStations() || p.AcrossTurbines() {
+		provided = append(provided, "the other turbines or stations that it goes by were heard")
+	}
+	if provided != nil {
+		reason = "as far as " + strings.Join(provided, ", and ")
+	}
+	return export.IsWatching, reason
+}
+
+// extremes returns the least and the most that any of some sensors had of its samples.
+func (w *witness) extremes(input []plan.Sensors, period trend.Period) (least, most float64) {
+	least = 1
+	for _, sensors := range input {
+		shares := w.shares[sensors.Kind][period]
 		if shares == nil {
 			least = 0
 		}
 		for i, share := range shares {
-			if read.Only == nil || slices.Contains(read.Only, i) {
+			if sensors.Only == nil || slices.Contains(sensors.Only, i) {
 				least, most = min(least, share), max(most, share)
 			}
 		}
 	}
-	switch {
-	case most == 0 && slices.ContainsFunc(v.Rule.Plan.Tests, func(test plan.Test) bool { return test.Check == plan.Silent }):
-		return export.Partly, "the trends have no good sample of its sensors, so only their silence could be tested"
-	case most == 0:
-		return export.NotWatching, "the trends have no good sample of its sensors"
-	case least < wholeShare:
-		return export.Partly, "some of its sensors' samples were missing or bad"
-	case len(v.Rule.Plan.While) > 0:
-		return export.IsWatching, `as far as its "only while" held`
-	}
-	return export.IsWatching, ""
+	return least, most
 }

@@ -68,10 +68,14 @@ func (c *Case) Has(a *Alert) bool {
 	if a.Farm != c.Farm {
 		return false
 	}
-	id := a.ID()
-	return c.IsAdded(id) || a.ByHand == nil && !slices.Contains(c.LeftOut, id) && slices.ContainsFunc(c.Added, func(own CaseAlert) bool {
-		return own.Rule == a.Rule && own.Turbine == a.Key.Turbine && own.Time < a.Time && a.Time <= own.Until
-	})
+	var follows bool
+	for _, own := range c.Added { // An id is a hash, so it is worked out last.
+		if own.Time == a.Time && own.ID == a.ID() {
+			return true
+		}
+		follows = follows || own.Rule == a.Rule && own.Turbine == a.Key.Turbine && own.Time < a.Time && a.Time <= own.Until
+	}
+	return follows && a.ByHand == nil && !slices.Contains(c.LeftOut, a.ID())
 }
 
 // All is a limit that no case reaches.

@@ -1,5 +1,6 @@
 // One row of the Alerts page: an alert, or a flood.
 import type { VNode } from "preact";
+import { CaseButton, CaseLinks } from "../cases/choose";
 import { useLoad } from "../lib/api";
 import { Problem, SeverityMark, Twisty, useAction, useMore } from "../lib/parts";
 import { useSite } from "../lib/site";
@@ -147,6 +148,7 @@ export function AlertRow({ row, narrowed, opened, setOpened, changed }: RowOptio
           {!flood && <StandingReason alert={first} />}
           {byRule.length > 1 ? <RulesOfFlood byRule={byRule} /> : first.message && <p class="instruction">{first.message}</p>}
           {lastNote && !open && <p><span class="quiet">{lastNote.by}: </span><q>{lastNote.note}</q></p>}
+          <CaseLinks alerts={row} />
           <Problem error={error} />
         </td>
         <td class="num" title={flood ? `Of the first of its gravest alerts, on ${within(worst)}` : undefined}><Value alert={worst} /></td>
@@ -156,6 +158,7 @@ export function AlertRow({ row, narrowed, opened, setOpened, changed }: RowOptio
           {!unacked.length ? <span class="quiet">{words.seen}</span>
             : operates ? <button class="small" disabled={busy} onClick={() => run(() => changeAlerts("POST", "ack", unacked))}>Acknowledge{flood && ` ${count(unacked.length)}`}</button>
             : "Not acknowledged"}
+          <CaseButton alerts={row} small />
         </td>
       </tr>
       {open && <tr class="detail"><td colSpan={8}><Detail row={row} changed={changed} /></td></tr>}

@@ -3,6 +3,7 @@ import { useEffect } from "preact/hooks";
 import { Condition, Late, Notes, StandingReason } from "../alerts/condition";
 import { flood, thatStand } from "../alerts/fold";
 import { Handling } from "../alerts/handling";
+import { CaseButton, CaseLinks } from "../cases/choose";
 import { ReviewForm } from "../alerts/review";
 import { AskButton } from "../byhand/ask";
 import { Asked } from "../byhand/list";
@@ -97,9 +98,11 @@ function Snapshot({ picture, reload }: { picture: Picture; reload(): void }) {
             <span>Snapshot <code>{alert.snapshot ?? "not yet numbered"}</code></span>
             {alert.by_hand ? <Asked alert={alert} asked={alert.by_hand} /> : <><Condition alerts={[alert]} /><Late alert={alert} /></>}
             {alert.review?.verdict && <Tag tone="busy">{capital(alert.review.verdict)}</Tag>}
+            <CaseLinks alerts={[alert]} />
           </p>
           <div class="buttons">
             {operates && !alert.by_hand && <Handling alerts={[alert]} done={reload} />}
+            <CaseButton alerts={[alert]} />
             <AskButton of={picture} />
             <CopyLink />
             {!picture.at_hq && <a class="button" href="#export">Export</a>}
