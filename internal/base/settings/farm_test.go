@@ -72,7 +72,8 @@ func TestSecretsAreHiddenAndPutBack(t *testing.T) {
 		receivers = [{url = "https://me:SECRET1@hooks.example.com/SECRET2?k=SECRET3", Secret = "SECRET4", severity = "critical"}]
 		[edges.receivers]
 		site = "https://open.example.com"
-		receivers = [{url = "https://other.example.com/SECRET5"}]`))
+		receivers = [{url = "https://other.example.com/SECRET5"},
+			{url = "smtp://me:a@SECRET6/b@mail.example.com"}, {url = "mqtt://SECRET7:123#c@broker.example.com"}, {url = "smtp://SECRET8:4?@mail.example.com"}]`))
 	secrets := map[string]string{}
 	shown := farm.Hide(3, secrets)
 	edge := must.Get(farm.Over(Edge{HQ: []string{"a:1"}}, nil))
@@ -85,5 +86,20 @@ func TestSecretsAreHiddenAndPutBack(t *testing.T) {
 	}
 	if _, err := must.Get(ParseFarm(strings.Replace(shown, "hooks.", "elsewhere.", 1))).Reveal(secrets); err == nil {
 		t.Error("half of an address was taken")
+	}
+}
+
+func TestAValueOfTheWrongKindIsRefusedInPlainWords(t *testing.T) {
+	for text, want := range map[string]string{
+		"mqtt = 8883":                   "line 1: mqtt takes a text in quotes",
+		"site = ''\nlink_mbps = 'fast'": "line 2: link_mbps takes a number",
+		"hold_mb = 1.5":                 "line 1: hold_mb takes a whole number",
+		"hq = 'hq.example.com:7400'":    "line 1: hq takes a list in square brackets",
+		"[edges.a]\noutbox_mb = '1 GB'": "outbox_mb takes a whole number",
+		"[[links]]\nmetered = 'yes'":    "metered takes true or false",
+	} {
+		if _, err := ParseFarm(text); err == nil || !strings.Contains(err.Error(), want) {
+			t.Errorf("%q: %v", text, err)
+		}
 	}
 }

@@ -74,12 +74,39 @@ func decode(path string, text []byte, v any) error {
 	}
 	if bad, ok := errors.AsType[*toml.DecodeError](err); ok {
 		line, _ := bad.Position()
-		return fmt.Errorf("%s, line %d: %s", path, line, strings.TrimPrefix(bad.Error(), "toml: "))
+		return fmt.Errorf("%s, line %d: %s", path, line, inPlainWords(bad))
 	}
 	if err != nil {
 		return fmt.Errorf("%s: %w", path, err)
 	}
 	return nil
+}
+
+// inPlainWords leaves Go's types out of an error.
+func inPlainWords(bad *toml.DecodeError) string {
+	words, key := strings.TrimPrefix(bad.Error(), "toml: "), bad.Key()
+	_, kind, isMismatch := strings.Cut(words, " of type ")
+	if !isMismatch || len(key) == 0 {
+		return words
+	}
+	var takes string
+	switch {
+	case kind == "string":
+		takes = "a text in quotes"
+	case kind == "bool":
+		takes = "true or false"
+	case strings.HasPrefix(kind, "float"):
+		takes = "a number"
+	case strings.HasPrefix(kind, "int"):
+		takes = "a whole number"
+	case strings.HasPrefix(kind, "[]"):
+		takes = "a list in square brackets"
+	case strings.HasPrefix(kind, "map["):
+		takes = "a table"
+	default:
+		return words
+	}
+	return key[len(key)-1] + " takes " + takes
 }
 
 // Save writes v as a TOML file.

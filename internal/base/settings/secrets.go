@@ -43,12 +43,13 @@ func mapSecrets(value any, path []string, change func(key, secret string) string
 	return value
 }
 
-// standIn keeps what a list of webhooks shows of an address.
+// standIn keeps what a list of webhooks shows of an address. What passes for the host may be part of a password, if an @ follows.
 func standIn(key, secret, mark string) string {
-	if u, err := url.Parse(secret); key == "url" && err == nil && u.Host != "" {
-		return u.Scheme + "://" + u.Host + "/" + mark
+	u, err := url.Parse(secret)
+	if key != "url" || err != nil || u.Host == "" || strings.Contains(u.Path+u.RawQuery+u.Fragment, "@") {
+		return mark
 	}
-	return mark
+	return u.Scheme + "://" + u.Host + "/" + mark
 }
 
 // Hide returns the text with a stand-in for each secret, which names a version. It adds what those stand for to secrets, unless that is nil.

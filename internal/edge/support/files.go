@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"regexp"
 	"runtime/pprof"
+	"slices"
 	"time"
 
 	"github.com/windsnap/windsnap/internal/base/chans"
@@ -39,13 +40,13 @@ const shortestSecret = 4
 
 // Scrub takes some secrets out of a text, and all of each URL but its host. Nothing is known to put them there, but another program's error could.
 func Scrub(text []byte, secrets []string) []byte {
-	text = address.ReplaceAll(text, []byte("$1$2"))
-	for _, secret := range secrets {
+	longestFirst := func(a, b string) int { return len(b) - len(a) } // One that has been cut into would not be found.
+	for _, secret := range slices.SortedFunc(slices.Values(secrets), longestFirst) {
 		if len(secret) >= shortestSecret {
 			text = bytes.ReplaceAll(text, []byte(secret), []byte("(hidden)"))
 		}
 	}
-	return text
+	return address.ReplaceAll(text, []byte("$1$2"))
 }
 
 // Pack encodes files in at most records.MostBundleBytes. It leaves out the largest until they fit, and says so.

@@ -59,6 +59,13 @@ func TestScrubLeavesNoSecret(t *testing.T) {
 	}
 }
 
+func TestScrubTakesAnAddressOutWhole(t *testing.T) {
+	address := "smtp://me:a@SECRET/b@mail.example.com"
+	if got := string(Scrub([]byte("to "+address+" by key-SECRET"), []string{"key-", "key-SECRET", address})); got != "to (hidden) by (hidden)" {
+		t.Errorf("got %s", got)
+	}
+}
+
 func TestPackKeepsToTheCap(t *testing.T) {
 	noise := make([]byte, records.MostBundleBytes)
 	_, _ = rand.Read(noise)
