@@ -136,7 +136,7 @@ func (s *session) supplySettings(now sample.Time) error {
 	want := noSettings
 	if inForce.Value != nil {
 		if judged := judgeSettings(*inForce.Value, health, s.steward.healthAt); judged != *inForce.Value {
-			return s.storeJudged(inForce, judged)
+			return s.storeJudged(inForce, judged, health)
 		}
 		want = inForce.Value.FarmSettings
 	}
@@ -172,9 +172,31 @@ func judgeSettings(change model.SettingsChange, health *records.Health, now samp
 	return change
 }
 
-func (s *session) storeJudged(old settingsRecord, judged model.SettingsChange) error {
+// undoSkipped undoes, with a version, those before it that the failed edge never had. The admin may have replaced them as mistakes.
+func (s *session) undoSkipped(b *archive.Batch, undone *model.SettingsChange, health *records.Health) error {
+	failed := slices.IndexFunc(health.Edges, func(e records.EdgeHealth) bool { return e.Settings.Undone == undone.At })
+	all, err := index.All[model.SettingsChange](s.hq.archive, index.Settings.Range(uint64(s.farm)))
+	for _, record := range slices.Backward(all) {
+		switch change := *record.Value; {
+		case change.Version >= undone.Version || change.Undone != "":
+		case change.Proven || change.At <= health.Edges[failed].Settings.Kept:
+			return err
+		default:
+			change.Undone = fmt.Sprintf("with version %d, which had replaced it before all edges had taken it", undone.Version)
+			b.If = append(b.If, record.Unchanged())
+			index.Set(b, record.Key, change)
+		}
+	}
+	return err
+}
+
+func (s *session) storeJudged(old settingsRecord, judged model.SettingsChange, health *records.Health) error {
 	b := archive.Batch{If: []archive.Condition{old.Unchanged()}}
-	index.Set(&b, old.Key, judged)
+	if index.Set(&b, old.Key, judged); judged.Undone != "" {
+		if err := s.undoSkipped(&b, &judged, health); err != nil {
+			return err
+		}
+	}
 	err := s.hq.write(s.ctx, &b)
 	if errors.Is(err, archive.ErrConflict) {
 		return nil

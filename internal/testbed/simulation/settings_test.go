@@ -253,6 +253,24 @@ func TestEdgesThatHaveTakenAVersionGoBackWhenAnotherUndoesIt(t *testing.T) {
 	})
 }
 
+// The second version takes the first one's mistake back before the farm has heard of either.
+func TestAnUndoneVersionDoesNotBringInOneThatTheFarmNeverHad(t *testing.T) {
+	const mistake = `site = "https://mistake.example.com"`
+	var o *rollout
+	s := alerting(10 * second)
+	s.add(fault{kind: linkDown, farm: 1, at: 70 * second, length: 20 * second})
+	play(t, s, func(r *run) {
+		o = newRollout(r)
+		o.set(second, 1, "link_mbps = 3")
+		o.set(75*second, 1, mistake)
+		o.set(80*second, 1, nowhere)
+	}, func(r *run) {
+		if kept := r.farmSettings(); kept.Version != 1 || !strings.Contains(kept.History[1].Undone, "version 3") || len(o.restarts) != 3+2 {
+			r.Errorf("after the restarts %v, it has %+v", o.restarts, kept)
+		}
+	})
+}
+
 func TestNewAndReplacedEdgesGetTheSettingsWithNoLink(t *testing.T) {
 	var o *rollout
 	s := alerting(10 * second)
