@@ -84,6 +84,11 @@ func (e updaterEdge) Trouble() (err error) {
 	return err
 }
 
+func (e updaterEdge) HasJudged(t sample.Time) (has bool) {
+	e.Read(func(s *state.State) { has = s.Started == 0 || s.HasJudged(e.name, t) })
+	return has
+}
+
 func hasLane(s *state.State, edge string) bool {
 	for _, lanes := range s.Lanes {
 		for _, lane := range lanes {

@@ -58,6 +58,8 @@ type farm struct {
 	tried    []string // The edges that have started on trial.
 	// isBroken says on which edges release 0.7.0 is never well.
 	isBroken func(edge string) bool
+	// isStuck says that the tasks of release 0.7.0 stay where they were at its start.
+	isStuck bool
 	// isDeaf says that release 0.7.0 can't hold the farm's connection.
 	isDeaf bool
 }
@@ -205,6 +207,11 @@ func (e *edge) Restart(context.Context, string) {
 }
 
 func (e *edge) Unwatched(context.Context) (unwatched, all int) { return 0, 100 }
+
+func (e *edge) HasJudged(t sample.Time) (has bool) {
+	e.locked(func() { has = !e.isStuck && t <= sample.Now()-2*sample.Second })
+	return has
+}
 
 func (e *edge) Trouble() (err error) {
 	e.locked(func() {

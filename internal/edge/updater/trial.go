@@ -10,6 +10,7 @@ import (
 
 	"github.com/windsnap/windsnap/internal/base/chans"
 	"github.com/windsnap/windsnap/internal/edge/program"
+	"github.com/windsnap/windsnap/internal/sample"
 )
 
 // standTrial ends with a pass, a switch, or the end of ctx.
@@ -35,9 +36,10 @@ func (u *Updater) standTrial(ctx context.Context, p program.Program) {
 		if found := u.examine(within, p); within.Err() == nil {
 			trouble = found
 		}
+		// Trouble allows for some lag, so tasks that never move would pass for well for a while.
 		if trouble != nil {
 			wellSince = time.Now()
-		} else if unanswered == nil && hasHadOrder && time.Since(wellSince) >= time.Duration(p.Trial) {
+		} else if unanswered == nil && hasHadOrder && time.Since(wellSince) >= time.Duration(p.Trial) && u.Edge.HasJudged(sample.At(wellSince)+p.Trial) {
 			if trouble = u.Store.Pass(); trouble == nil {
 				u.Log.Info("the release has passed its trial")
 				return

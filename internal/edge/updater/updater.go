@@ -8,7 +8,7 @@
 //     Every edge stores every part, so neither an outage nor a failover has much cross again.
 //  3. Unpack and check the program. Wait until all fellows have, so that a refusal comes before any restart.
 //  4. Take the farm's turn, look at the fellows again, and restart on trial (edge/program).
-//  5. Be answered by headquarters, and stay well for the trial's length. Or else go back.
+//  5. Be answered by headquarters, stay well for the trial's length, and judge all of that. Or else go back.
 //
 // Once one edge has gone back, no other goes forward, and those that have follow it, with or without the link.
 package updater
@@ -53,6 +53,8 @@ type Edge interface {
 	Unwatched(ctx context.Context) (unwatched, all int)
 	// Trouble says why this process is not doing its share of the farm's work, or returns nil.
 	Trouble() error
+	// HasJudged reports whether all of this edge's tasks have judged up to some time.
+	HasJudged(t sample.Time) bool
 	// AwaitHQ returns nil once headquarters has answered this very edge.
 	AwaitHQ(ctx context.Context) error
 }

@@ -90,6 +90,23 @@ func TestAnEdgeThatFailsItsCheckTakesTheFarmBackWithNoLink(t *testing.T) {
 	})
 }
 
+// Trouble allows for some lag, which can outlast a trial.
+func TestAProgramThatJudgesNothingIsUndone(t *testing.T) {
+	onAFarm(t, func(f *farm) {
+		f.locked(func() { f.isStuck = true })
+		f.start(good)
+		f.await("gave up", func() bool {
+			return slices.ContainsFunc(f.report, func(e records.EdgeProgram) bool { return strings.Contains(e.Failure, "health check") })
+		})
+		f.awaitRelease("0.6.0")
+		f.locked(func() {
+			if len(f.tried) != 1 {
+				f.Errorf("the trials were %v", f.tried)
+			}
+		})
+	})
+}
+
 func TestAnOutageDuringATrialIsNotBlamedOnTheProgram(t *testing.T) {
 	onAFarm(t, func(f *farm) {
 		f.start(good)
