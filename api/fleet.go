@@ -35,6 +35,8 @@ type Fleet struct {
 	Farms   []Farm    `json:"farms"`
 	// Outages has the problems of the farms and machines, the worst first, with what to do about each.
 	Outages []Outage `json:"outages,omitempty"`
+	// Upgrade says in a sentence that the farms' latest upgrade is under way, or has stopped.
+	Upgrade string `json:"upgrade,omitempty"`
 	// BackedUp is the time of headquarters' last scheduled backup.
 	BackedUp Time `json:"backed_up,omitzero"`
 }

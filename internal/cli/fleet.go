@@ -133,6 +133,9 @@ func (s *Session) fleet(fleet *api.Fleet) {
 				api.Size(m.HoldBytes) + " of " + api.Size(m.HoldBudget), api.Size(m.OutboxBytes) + " of " + api.Size(m.OutboxBudget), spareOf(m.Spare)}
 		})
 	}
+	if fleet.Upgrade != "" {
+		s.say("\n%s", fleet.Upgrade)
+	}
 	if problems != nil {
 		s.say("\nProblems:\n%s", indent(strings.Join(problems, "\n")))
 	}

@@ -82,6 +82,9 @@ func (h *HQ) Fleet(context.Context) (model.Fleet, error) {
 	if fleet.BackedUp, err = backup.Last(h.archive); err != nil {
 		return fleet, err
 	}
+	if fleet.Upgrade, err = h.desk().News(); err != nil {
+		return fleet, err
+	}
 	for _, member := range h.archive.Members() {
 		record, err := index.Get[machineRecord](h.archive, index.Machines.Named(member.Name))
 		if err != nil {

@@ -43,7 +43,7 @@ func (s *Server) explainFleet(ctx context.Context, fleet model.Fleet) (out api.F
 }
 
 func (s *Server) describeFleet(fleet model.Fleet) api.Fleet {
-	out := api.Fleet{Now: api.Time(sample.Now()), HQ: machinesOf(fleet.HQ), BackedUp: api.Time(fleet.BackedUp), Farms: []api.Farm{}}
+	out := api.Fleet{Now: api.Time(sample.Now()), HQ: machinesOf(fleet.HQ), BackedUp: api.Time(fleet.BackedUp), Upgrade: fleet.Upgrade, Farms: []api.Farm{}}
 	if err := s.Backend.Ready(); err != nil {
 		out.Problem = err.Error()
 	}

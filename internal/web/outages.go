@@ -55,7 +55,7 @@ var machineAdvice = []advice{
 	{"can reach no other edge", "Machine cut off", "Have somebody check the network cable and switch of MACHINE, and that its fellows are on."},
 	{"Its clock is more than", "Clock wrong", "Have an admin set the clock of MACHINE, and check its time server."},
 	{"much slower than", "Machine slow", "The others have its work. If it lasts or recurs, have an admin check the processor, disk and network of MACHINE."},
-	{"of its settings is not taking", "Receiver failing", "Tell the site of alerts yourself, and have an admin check that receiver, or its address in the farm's settings."},
+	{" is not taking the ", "Receiver failing", "Tell the site of alerts yourself, and have an admin check that receiver, or its address in the farm's settings."},
 	{"backups are overdue", "Backups failing", "Have an admin check the bucket, and backup.toml on MACHINE."},
 	{"backing up to the bucket", "Backups failing", "Have an admin check the bucket, and backup.toml on MACHINE."},
 	{"in web_cert", "Certificate ending", "Have an admin renew the files of web_cert and web_key on MACHINE. It needs no restart."},

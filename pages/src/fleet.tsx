@@ -155,6 +155,7 @@ export function FleetPage() {
         {figure("Longest rule lag", overAll(Math.max(0, ...heard.map(lagOf)), duration))}
       </dl>
       {fleet.outages && <Outages outages={fleet.outages} now={fleet.now} />}
+      {fleet.upgrade && <Card title="Upgrade" id="upgrade"><p class="body">{fleet.upgrade}</p></Card>}
       <Card title="Farms" id="farms" aside="Rule lag is how far the slowest rule is behind the clock. A full sample log is normal: it drops its oldest.">
         <table>
           <thead>

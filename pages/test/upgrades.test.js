@@ -1,7 +1,7 @@
 // An admin adds packages, and is told why one is refused. packaging/upgrade_test.go takes farms through a whole upgrade.
 import assert from "node:assert/strict";
 import { createHash, generateKeyPairSync, sign } from "node:crypto";
-import { page, press, setUp, signIn, site, test } from "./shift.js";
+import { amend, page, press, setUp, shows, signIn, site, test } from "./shift.js";
 
 setUp("turbines = 1\n");
 
@@ -36,4 +36,14 @@ test("an upgrade that an edge would refuse doesn't start", async () => {
   await dialog().getByRole("button", { name: "Start", exact: true }).click();
   await dialog().getByText("would refuse it: the package is for linux/riscv64").waitFor();
   assert.equal((await site.api("GET", "/upgrades")).latest, undefined);
+});
+
+test("Fleet tells of an upgrade only if headquarters does", async () => {
+  await page.goto(`${site.hq}/fleet`);
+  await page.locator("#farms").waitFor();
+  assert.equal(await page.locator("#upgrade").count(), 0);
+  await amend(/api\/v1\/fleet$/, (fleet) => (fleet.upgrade = "The upgrade to 99.0.0 has stopped."));
+  await page.reload();
+  await shows(page.locator("#upgrade"), /The upgrade to 99.0.0 has stopped/);
+  await page.unrouteAll({ behavior: "ignoreErrors" });
 });

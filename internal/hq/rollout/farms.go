@@ -164,6 +164,19 @@ func (f farm) obstacle(order records.UpgradeOrder) string {
 	return ""
 }
 
+// News is what everybody may know of an upgrade that is not done. Why it has stopped can quote a log.
+func (d *Desk) News() (string, error) {
+	b, _, err := d.read()
+	switch u := b.Latest; {
+	case u == nil || u.State == api.UpgradeDone:
+		return "", err
+	case u.State == api.UpgradeRunning:
+		return fmt.Sprintf("The upgrade to %s is in stage %d of %d. Edge machines restart for it, one at a time.", u.Order.Release, u.Begun, len(u.Stages)), err
+	default:
+		return fmt.Sprintf("The upgrade to %s has stopped in stage %d of %d. An admin can see why on the Admin page.", u.Order.Release, u.Begun, len(u.Stages)), err
+	}
+}
+
 // Show implements model.Upgrader.
 func (d *Desk) Show() (api.Upgrades, error) {
 	b, _, err := d.read()

@@ -142,6 +142,26 @@ func TestAStageWaitsForTheLastAndAFailureStopsTheRest(t *testing.T) {
 	})
 }
 
+func TestEverybodyIsToldOfAnUpgradeUntilItIsDone(t *testing.T) {
+	atHQ(t, func(h *hq) {
+		says := func(want string) {
+			t.Helper()
+			if got, _, _ := strings.Cut(must.Get(h.News()), ". "); got != want {
+				t.Errorf("the news is %q, want %q", got, want)
+			}
+		}
+		says("")
+		h.do(h.start("0.6.1", []int{1}, []int{2}))
+		says("The upgrade to 0.6.1 is in stage 1 of 2")
+		h.hear(1, "0.6.0", "it stopped")
+		says("The upgrade to 0.6.1 has stopped in stage 1 of 2")
+		time.Sleep(time.Second)
+		h.do(h.start("0.6.1", []int{1}))
+		h.hear(1, "0.6.1", "")
+		says("")
+	})
+}
+
 func TestAFarmGoesBackOnlyUntilItIsFinal(t *testing.T) {
 	atHQ(t, func(h *hq) {
 		ctx := h.Context()

@@ -15,6 +15,7 @@ type Fleet struct {
 	Restored    sample.Time
 	BackedUp    sample.Time   // The time of the last scheduled backup, or zero.
 	Undelivered []Undelivered // Only at headquarters.
+	Upgrade     string        // As in api.Fleet.
 }
 
 // Farm is the latest that is known of one farm.
