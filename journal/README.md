@@ -141,6 +141,7 @@ Release 0.1.0 kept samples in memory, and never judged a span twice. These say w
 | [costs-of-0.5.0](costs-of-0.5.0.md) | What the fixes since 0.4.0 cost |
 | [mixed-releases](mixed-releases.md), [upgrading-a-fleet](upgrading-a-fleet.md) | How do two releases work side by side, and does a fleet upgrade under load with no loss? |
 | [upgrades-over-the-link](upgrades-over-the-link.md) | How does an unattended edge take a new program, and go back from a bad one? |
+| [fleet-trial](fleet-trial.md) | What did a trial of settings, bundles, upgrades and receivers find? |
 | [at-a-limit](at-a-limit.md) | When is a value at its limit, and not beyond it? |
 | [reading-the-past](reading-the-past.md) | In what order does a farm do the work that a failover or a backlog leaves? |
 | [one-pass](one-pass.md) | How is the past read once for all of a lane's tasks? |
