@@ -148,10 +148,3 @@ func allSay(had []Reading, r Reading) bool {
 	}
 	return true
 }
-
-// FirstSample returns the sensor and the farm time with which a section begins.
-func FirstSample(section []byte) (sensor uint16, at sample.Time) {
-	in := openBody(log.SectionBody(section))
-	in.next()
-	return in.Sensor, in.Farm()
-}

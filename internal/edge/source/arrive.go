@@ -56,7 +56,7 @@ func (l *lane) arrive(now time.Time, e *log.Entry) {
 			c.noteReplays(e)
 		}
 	}
-	news := l.newsIn(e)
+	news := l.newsIn(e, sample.At(now))
 	if e.Span.From < l.unfedServed {
 		behind = landings{{from: -sample.Forever, unsure: l.servedUnfed(e, news)}}
 	}

@@ -33,7 +33,6 @@ type channel struct {
 	hearing hearing
 	roll    rollCall
 	valued  valued
-	opening opening
 	reached sample.Time // The latest end of its gateways' entries.
 	// pastThrough is up to when it is read under earlier ids, of which a feed knows nothing. An id that comes back gets a new channel.
 	pastThrough sample.Time
@@ -55,6 +54,7 @@ type channel struct {
 	// blind says that a report-on-change group's last values may be on edges that are away: those that came by blindThrough.
 	blind        bool
 	blindThrough sample.Time
+	resending
 	carries
 	repairs
 	// changedThrough is how far changes that landed behind a frontier, of this stage or an earlier one, may bear. A carry may hide those.

@@ -221,6 +221,8 @@ func (s *Stages) classify(ctx context.Context, request pullRequest) context.Cont
 	switch now := time.Now(); {
 	case s.isLarge(request):
 		return ForRecords(sched.By(ctx, sched.Snapshots, now.Add(largeWaits)))
+	case sched.NeedOf(ctx).Class == sched.Snapshots: // Its asker has said that it is a storm's bulk.
+		return ForRecords(sched.By(ctx, sched.Snapshots, now))
 	case sample.At(now)-request.Span.From <= tailWithin:
 		return sched.By(ctx, sched.Live, now)
 	case request.Edition != 0 && sample.At(now)-request.Span.To <= plan.Before+plan.After:

@@ -11,17 +11,56 @@ import (
 
 // The log keeps a field gateway's resends, but watches and most feeds get each sample once. So a resend is no doubt, and no late input.
 
-// opening is how far a channel's entries have come that begin with one sensor.
-type opening struct {
-	sensor        uint16
-	first, ending sample.Time
+// resending is what a channel knows of where its entries come from.
+type resending struct {
+	lastTakers [2]uint64
+	wasResent  bool // Some of its last entry was.
 }
 
 // newsIn returns what an entry has that this edge's log had not, as far as that is proved, or nil for nothing.
-func (l *lane) newsIn(e *log.Entry) *log.Entry {
-	if e.Form != log.Field || e.Flags != 0 || !l.goesBack(e) || len(l.dates.clocks) > 0 || l.dates.copies != nil {
+func (l *lane) newsIn(e *log.Entry, now sample.Time) *log.Entry {
+	if e.Form != log.Field || e.Flags != 0 {
 		return e
 	}
+	furthest := l.furthestOf(e.Kinds)
+	if furthest == nil {
+		return e
+	}
+	news := e
+	if furthest.mayHaveHad(e, now) && len(l.dates.clocks) == 0 && l.dates.copies == nil {
+		news = l.withoutResends(e)
+	}
+	if takers := &furthest.lastTakers; takers[0] != e.ID.Taker {
+		takers[0], takers[1] = e.ID.Taker, takers[0]
+	}
+	furthest.wasResent = news != e
+	return news
+}
+
+// furthestOf returns the periodic channel that has got furthest, of those of some kinds, or nil.
+func (l *lane) furthestOf(kinds sample.Kinds) (furthest *channel) {
+	for _, c := range l.all {
+		if (furthest == nil || c.reached > furthest.reached) && !c.shape.OnChange && kinds.Has(c.group.Kind) {
+			furthest = c
+		}
+	}
+	return furthest
+}
+
+// mayHaveHad reports whether an entry is worth a read of the log. Live ones often overlap, since each sensor has its own times.
+func (c *channel) mayHaveHad(e *log.Entry, now sample.Time) bool {
+	const jitter = 20 * sample.Millisecond
+	switch overlap := c.reached - e.Span.From; {
+	case c.reached == 0, c.wasResent: // As the standby, this edge may have had more than the channel has.
+		return true
+	case overlap <= 0 || overlap > longestHoldUp:
+		return false
+	default:
+		return !slices.Contains(c.lastTakers[:], e.ID.Taker) || overlap > jitter && now-e.Span.From > dating.Tolerance
+	}
+}
+
+func (l *lane) withoutResends(e *log.Entry) *log.Entry {
 	query := log.Query{Turbine: l.turbine, Span: e.Span}
 	var shapes []series.Shape
 	for kind := range e.Kinds.All() {
@@ -47,26 +86,6 @@ func (l *lane) newsIn(e *log.Entry) *log.Entry {
 		others = slices.Delete(others, i, i+1)
 	}
 	return series.WithoutResends(e, others, shapes)
-}
-
-// goesBack follows the first periodic sample of each entry, and reports whether one may be a recent resend.
-func (l *lane) goesBack(e *log.Entry) bool {
-	for kind, section := range e.FieldSections {
-		c := l.channel(kind)
-		if c == nil || c.shape.OnChange {
-			continue
-		}
-		sensor, at := series.FirstSample(section)
-		was := c.opening
-		if sensor != was.sensor {
-			was = opening{}
-		}
-		c.opening = opening{sensor, max(was.first, at), max(was.ending, e.Span.To)}
-		isLateAndBehind := e.Arrived-e.Span.From > dating.Tolerance && e.Span.To <= c.reached
-		isBack := c.reached == 0 || at <= was.first || at < was.ending-c.shape.Period*3/2 || isLateAndBehind
-		return isBack && at > c.reached-longestHoldUp
-	}
-	return false
 }
 
 // intake returns which a channel's feed is to have of an entry and its news, or nil. A resend counts as a hearing, and as a sign of life.

@@ -21,9 +21,10 @@ func (l *lane) unwatchedBefore(e *log.Entry) (before []*log.Entry) {
 		return nil
 	}
 	var kinds sample.Kinds
+	var began sample.Time
 	for kind := range e.Kinds.All() {
 		if c := l.channel(kind); c != nil && c.watched == 0 && !c.shape.OnChange && len(c.readers) == 0 {
-			kinds = kinds.Or(sample.KindsOf(kind))
+			kinds, began = kinds.Or(sample.KindsOf(kind)), max(began, sample.At(c.began))
 		}
 	}
 	if kinds == "" {
@@ -35,7 +36,8 @@ func (l *lane) unwatchedBefore(e *log.Entry) (before []*log.Entry) {
 		return nil
 	}
 	for _, had := range series.InOrderOfArrival(entries) {
-		if had.Flags == 0 && had.Arrived < e.Arrived && (len(before) > 0 || dating.OnTime(had.Arrived-had.Span.To, 0)) {
+		isResend := had.Arrived > began && !dating.OnTime(had.Arrived-had.Span.From, 0) // Any other would have begun the watch.
+		if had.Flags == 0 && had.Arrived < e.Arrived && !isResend && (len(before) > 0 || dating.OnTime(had.Arrived-had.Span.To, 0)) {
 			before = append(before, new(had.Only(kinds)))
 		}
 	}

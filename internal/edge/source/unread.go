@@ -24,7 +24,7 @@ func (c *channel) furthestCarry(now sample.Time) sample.Time {
 	if c.feed != nil {
 		return c.frontier(now)
 	}
-	return min(c.frontier(now), c.Backlogs.Unread().From(c.group)-carryEvery)
+	return min(now-unfedLag, c.Backlogs.Unread().From(c.group)-carryEvery)
 }
 
 // isLaneUnread goes by a lane's periodic kinds, since a gateway's signs of life also name the other lanes' switches.

@@ -82,8 +82,9 @@ func (a *applier) report(r *Report) {
 	a.noteDisk(r)
 	a.noteHeard(r)
 	a.noteLife(r)
-	a.notePastBacklogs(r.Undated)
-	a.noteUndated(r.Undated)
+	undated := a.standingDoubts(r)
+	a.notePastBacklogs(undated)
+	a.noteUndated(undated)
 	if a.Config == nil {
 		return
 	}
@@ -108,6 +109,15 @@ func (a *applier) report(r *Report) {
 		a.noteThrough(r)
 	}
 	a.noteStrays(r)
+}
+
+// standingDoubts leaves out those of an edge that has yet to hear that it was dropped. What it saw while it was cut off
+// is no fault of its sources', whose new primaries watch them, and nobody would end those waits. Its moves stand.
+func (a *applier) standingDoubts(r *Report) []Undated {
+	if a.logic < Logic6 || r.As.Role != Live || a.View.Works(r.Edge, r.As) {
+		return r.Undated
+	}
+	return slices.DeleteFunc(slices.Clone(r.Undated), func(u Undated) bool { return u.Until != 0 && !u.IsMove() })
 }
 
 // noteLost has all that was worked out over a span done again, in the knowledge that the farm has lost it.

@@ -6,6 +6,8 @@ import (
 	"time"
 
 	"github.com/windsnap/windsnap/internal/base/chans"
+	"github.com/windsnap/windsnap/internal/edge/cut"
+	"github.com/windsnap/windsnap/internal/edge/sched"
 	"github.com/windsnap/windsnap/internal/edge/state"
 	"github.com/windsnap/windsnap/internal/net/satlink"
 	"github.com/windsnap/windsnap/internal/sample"
@@ -45,6 +47,7 @@ func (s *session) sendPieces(ctx context.Context) error {
 			s.conn.Promote(p.message, p.flaggedClass(), p.rank)
 		}
 		s.watchEndings(ctx, pulls)
+		classes := classesOf(pulls)
 		if until := s.scheduler.bulkHeldUntil; until > now {
 			s.conn.HoldBulk(time.Duration(until - now))
 		}
@@ -58,8 +61,8 @@ func (s *session) sendPieces(ctx context.Context) error {
 		if err := s.answerCuts(now); err != nil {
 			return err
 		}
-		for _, p := range pulls {
-			s.work.Go(func() error { return s.sendPiece(ctx, p) })
+		for i, p := range pulls {
+			s.work.Go(func() error { return s.sendPiece(sched.As(ctx, classes[i]), p) })
 		}
 		if s.newCuts.Load() {
 			wakeAt = min(wakeAt, now+sample.Time(time.Until(restedAt)))
@@ -69,6 +72,18 @@ func (s *session) sendPieces(ctx context.Context) error {
 		}
 		timer.Reset(time.Duration(min(wakeAt-now, sample.Hour)))
 	}
+}
+
+// classesOf keeps a storm's late spans from passing for the ends of windows. Holders give the other pulls their classes.
+func classesOf(pulls []*pull) (classes []sched.Class) {
+	for _, p := range pulls {
+		class := sched.Past
+		if p.class == satlink.Bulk && p.job.Weight >= cut.Heavy && p.edition != 0 {
+			class = sched.Snapshots
+		}
+		classes = append(classes, class)
+	}
+	return classes
 }
 
 // takeCuts gives the scheduler the ledger's. It returns when more checks are due, and when that work has had its rest.
