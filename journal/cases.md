@@ -40,3 +40,8 @@ They are in the index, so backup, restore and replacement have them with no new 
 
 Headquarters keeps only a farm's latest coverage. A diary of it would be blank whenever the link was down, and for all of the past. The trends have a count of good samples for each sensor and ten minutes, and come late but whole. With the rule's history, that answers for two years back. What neither shows is "not known".
 An account that is limited to a farm does not see the version of a rule that stopped covering that farm, which would have read as watching. So this uses the whole history, and gives out only the state.
+
+## Seen
+
+On a real cluster of 20 turbines, on a machine with a load of over 300, so these are slow figures: attaching 25 MB took 2.1 s, and fetching it 0.2 s. A case of one alert exported in 0.9 s. One of 23 records, 4.3 million samples and that file took 9.8 s, and 4.2 s to verify. OpenSSL accepted the certificate and the manifest's signature.
+A first version of watching went only by the sensors that a rule reads, and would have called a rule watching whose gate or second sensor was dead.

@@ -159,6 +159,9 @@ func (page *casePage) addTrend(turbine *pageTurbine, rows []api.TrendRow, isRead
 			next[row.Sensor] = t + period
 		}
 	}
+	if len(p.Lines) == 1 {
+		p.Title = p.Lines[0].Name + ", ten-minute means"
+	}
 	for _, a := range page.Case.Alerts {
 		if a.Standing != api.Withdrawn && (a.Turbine == 0 || a.Turbine == turbine.ID) {
 			p.mark(sample.Time(a.Time))

@@ -101,9 +101,12 @@ func (p *plot) finish(limits []api.Limit) bool {
 // draw holds each value until the next.
 func (l *line) draw(y func(float64) float64) {
 	var path []byte
-	for _, c := range l.columns {
+	for i, c := range l.columns {
 		if c.starts {
 			path = fmt.Appendf(path, "M%d %g", c.x, y(c.first))
+		}
+		if c.starts && (i == len(l.columns)-1 || l.columns[i+1].starts) {
+			path = append(path, "l-2-2l4 4l-2-2l2-2l-4 4l2-2"...) // A cross, since a lone value would not show.
 		}
 		if path = fmt.Appendf(path, "H%d", c.x); y(c.low) != y(c.high) {
 			path = fmt.Appendf(path, "V%gV%g", y(c.low), y(c.high))
