@@ -5,7 +5,7 @@ import { createServer } from "node:http";
 import { after, before } from "node:test";
 import Provider from "oidc-provider";
 import { SMTPServer } from "smtp-server";
-import { amend, newPage, otherOrigins, page, password, press, see, setUp, shows, signIn, site, soon, test, watching } from "./shift.js";
+import { amend, newPage, openSensors, otherOrigins, page, password, press, see, setUp, shows, signIn, site, soon, test, watching } from "./shift.js";
 
 const groups = { ida: ["it", "canteen"], max: ["maker"], eve: ["canteen"] };
 const mails = [];
@@ -200,6 +200,6 @@ test("on a phone, a new person among many and a sensor's problems are in view", 
   await see(name, phone.locator("#users"));
   await fits(phone.locator("#users"));
   await phone.unrouteAll({ behavior: "ignoreErrors" });
-  await phone.goto(`${site.hq}/sensors?farm=1&turbine=1`);
+  await openSensors(phone);
   await fits(phone.locator(".card:has(.sensors)"));
 });

@@ -1,6 +1,6 @@
 // A page shows no part as the whole and no zero that it can't know, and does what its dialog showed. Two farms.
 import assert from "node:assert/strict";
-import { alerts, amend, drawn, editor, newPage, page, press, see, setUp, shows, signIn, site, soon, test, watching, write } from "./shift.js";
+import { alerts, amend, drawn, editor, newPage, openSensors, page, press, see, setUp, shows, signIn, site, soon, test, watching, write } from "./shift.js";
 import { apiOf, newTab, until } from "./site.js";
 
 setUp("farms = 2\nturbines = 2\n");
@@ -295,7 +295,7 @@ test("a rule whose name has been reused comes back under another", async () => {
 });
 
 test("Sensors says when its count is of, and when that is long ago", async () => {
-  await page.goto(`${site.hq}/sensors?farm=1&turbine=1`);
+  await openSensors();
   await see(/sensors had a problem at [\d:]+ UTC/);
   await see("old: press Show now");
   await page.getByLabel("Find a sensor").fill("gearbox oil temp");

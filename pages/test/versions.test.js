@@ -30,6 +30,7 @@ test("nothing is changed if somebody else got to one of the rules first", async 
   await press("Change a limit…");
   await dialog().getByLabel("From", { exact: true }).fill("98");
   await dialog().getByLabel("To", { exact: true }).fill("99");
+  await shows(dialog(), /Change 2 rules/);
   await site.api("PATCH", "/rules/2", { text: "read gearbox bearing temp | alert if above 97" });
   const before = await texts();
   await press("Change 2 rules", dialog());
