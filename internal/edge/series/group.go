@@ -17,8 +17,8 @@ import (
 // is set: then a span read in parts has the same samples as one read whole.
 // The stretch may share memory with the entries.
 func Read(entries []log.Entry, shape Shape, span sample.Span, heard bool) Stretch {
-	own := rooms.Get().(*room)
-	defer rooms.Put(own)
+	own := roomFor(samplesIn(entries))
+	defer own.leave()
 	chains := own.chainsIn(entries, shape, span, heard)
 	if len(chains) == 0 {
 		return readAny(entries, shape, span, heard)
@@ -31,7 +31,7 @@ func Read(entries []log.Entry, shape Shape, span sample.Span, heard bool) Stretc
 			context.To = known.From + shape.margin()
 			parts = append(parts, readBetween(entries, shape, before, context, heard))
 		}
-		parts = append(parts, chains[i].read(known, heard))
+		parts = append(parts, chains[i].readIn(own, known, heard))
 		rest.From, context = known.To, sample.Span{From: known.To - shape.paceShown(), To: sample.Forever}
 	}
 	if !rest.Empty() {
@@ -42,8 +42,8 @@ func Read(entries []log.Entry, shape Shape, span sample.Span, heard bool) Stretc
 
 // readAny is Read, with no short cut.
 func readAny(entries []log.Entry, shape Shape, span sample.Span, heard bool) Stretch {
-	room := rooms.Get().(*room)
-	defer rooms.Put(room)
+	room := roomFor(samplesIn(entries))
+	defer room.leave()
 	return room.gather(entries, shape).read(span, heard)
 }
 
@@ -286,8 +286,12 @@ func (g *group) read(span sample.Span, heard bool) Stretch {
 }
 
 func (g *group) pack(sensors [][]sample.Point) []byte {
-	room := rooms.Get().(*room)
-	defer rooms.Put(room)
+	samples := 0
+	for _, points := range sensors {
+		samples += len(points)
+	}
+	room := roomFor(samples)
+	defer room.leave()
 	return room.pack(g.shape.Kind, sensors)
 }
 

@@ -25,8 +25,8 @@ func News(had []log.Entry, e *log.Entry, shape Shape) (span sample.Span, replace
 	if shape.OnChange && (e.Span.Len() > longestCompared || e.Flags&log.Void != 0) {
 		return sample.Span{From: window.From, To: sample.Forever}, true
 	}
-	room := rooms.Get().(*room)
-	defer rooms.Put(room)
+	room := roomFor(samplesIn(had))
+	defer room.leave()
 	g := room.gather(had, shape)
 	if e.Form == log.Batch && g.sensors == nil {
 		with := append(slices.Clone(g.batches), batchOf(e, shape.Kind)).settled()

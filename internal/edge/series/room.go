@@ -10,6 +10,7 @@ import (
 
 // room is the buffers of one read. Thousands of groups take turns with a few, which stay in the processor's cache.
 type room struct {
+	pool    *sync.Pool
 	columns [][]sample.Point
 	kept    [][]logged
 	packer  column.Packer
@@ -29,7 +30,34 @@ type room struct {
 	next   []int
 }
 
-var rooms = sync.Pool{New: func() any { return new(room) }}
+// Long reads have rooms of their own, which the collector takes when they end. Live samples would keep those stretched for good.
+var rooms, longRooms sync.Pool
+
+// roomFor lends one for about so many samples.
+func roomFor(samples int) *room {
+	const long = 8 << 10
+	pool := &rooms
+	if samples > long {
+		pool = &longRooms
+	}
+	if r, isSpare := pool.Get().(*room); isSpare {
+		return r
+	}
+	return &room{pool: pool}
+}
+
+func (r *room) leave() { r.pool.Put(r) }
+
+// samplesIn guesses how many some entries have.
+func samplesIn(entries []log.Entry) (samples int) {
+	for i := range entries {
+		samples += len(entries[i].Data) / usualSize
+	}
+	return samples
+}
+
+// usualSize is that of a sample in a section.
+const usualSize = 5
 
 // emptyColumns returns one for each sensor.
 func (r *room) emptyColumns(sensors int) [][]sample.Point {

@@ -115,8 +115,8 @@ func (s *sensor) resolve(span sample.Span) {
 	s.bunch = bunch{}
 	from, to := countThrough(settled, span.From), countThrough(settled, span.To)
 	asideFrom, asideTo := countThrough(s.resends, span.From), countThrough(s.resends, span.To)
-	own := rooms.Get().(*room)
-	defer rooms.Put(own)
+	own := roomFor(len(s.kept))
+	defer own.leave()
 	own.unsorted = append(append(append(own.unsorted[:0], settled[from:to]...), s.resends[asideFrom:asideTo]...), added...)
 	// Of the samples before the span, only the last bears on it.
 	from, before := max(0, from-1), settled[max(0, from-1):from]

@@ -58,7 +58,6 @@ func (r *room) chainsIn(entries []log.Entry, shape Shape, span sample.Span, hear
 	for _, e := range near {
 		size += len(e.Data)
 	}
-	const usualSize = 5 // Of a sample in a section.
 	if len(near) > 0 && near[0].Form == log.Field && !shape.OnChange {
 		r.cells = slices.Grow(r.cells[:0], size/usualSize)
 	}
@@ -224,8 +223,13 @@ func (s *steady) cellsOf(e *log.Entry) []cell {
 }
 
 func (s *steady) read(span sample.Span, heard bool) Stretch {
-	own := rooms.Get().(*room)
-	defer rooms.Put(own)
+	own := roomFor(len(s.cells))
+	defer own.leave()
+	return s.readIn(own, span, heard)
+}
+
+// readIn leaves alone what chainsIn and gather have in the room.
+func (s *steady) readIn(own *room, span sample.Span, heard bool) Stretch {
 	out, served := Stretch{Span: span}, &own.served
 	isFrame := served.fill(s.cells, s.shape.Sensors, span)
 	if isFrame {
