@@ -57,6 +57,18 @@ func (b *bell) start(first, width float64, bin int) uint64 {
 	return uint64(int64(b.below[i]+float64((at-float64(i))*(b.below[i+1]-b.below[i]))) + int64(2*(bin+bellBins)))
 }
 
+// bounds returns the shares at which a bin begins and ends. The last is the escape.
+func (b *bell) bounds(first, width float64, bin int) (low, high uint64) {
+	low, high = b.start(first, width, bin), b.start(first, width, bin+1)
+	switch bin {
+	case -bellBins:
+		low = 0
+	case bellBins:
+		high = 1 << bellBits
+	}
+	return low, high
+}
+
 // near codes a whole number that should be about mean, give or take spread.
 func (c *coder) near(b *bell, v int64, mean, spread float64, escape *sizes) int64 {
 	// Bins are between an eighth and a sixteenth of the spread, or single numbers.
@@ -70,10 +82,7 @@ func (c *coder) near(b *bell, v int64, mean, spread float64, escape *sizes) int6
 		if far := (v - base) >> shift; -bellBins <= far && far < bellBins {
 			bin = int(far)
 		}
-		low, high = b.start(first, width, bin), b.start(first, width, bin+1)
-		if bin == -bellBins {
-			low = 0
-		}
+		low, high = b.bounds(first, width, bin)
 	} else {
 		target := c.low / unit
 		guess := (float64(b.guess[min(target>>(bellBits-10), guesses-1)]*bellSteps) + bellSteps*bellReach - first) / width
@@ -85,14 +94,19 @@ func (c *coder) near(b *bell, v int64, mean, spread float64, escape *sizes) int6
 		for ; target >= high && bin < bellBins; bin++ {
 			low, high = high, b.start(first, width, bin+2)
 		}
-		if bin == -bellBins {
-			low = 0
+		if bin == -bellBins || bin == bellBins {
+			low, high = b.bounds(first, width, bin)
 		}
 	}
-	if bin == bellBins {
-		c.narrow(unit, low, 1<<bellBits-low)
-		return base + c.number(escape, v-base)
+	if c.narrow(unit, low, high-low); c.isTrial {
+		t := &c.trial[len(c.trial)-1]
+		t.isError, t.first, t.width, t.bin = true, first, width, int32(bin)
 	}
-	c.narrow(unit, low, high-low)
+	switch {
+	case bin == bellBins:
+		return base + c.number(escape, v-base)
+	case shift == 0:
+		return base + int64(bin)
+	}
 	return base + int64(bin)<<shift + int64(c.below(uint64(v-base)&(1<<shift-1), 1<<shift))
 }

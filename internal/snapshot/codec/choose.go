@@ -32,7 +32,7 @@ func (ch *chooser) isThorough() bool { return ch.done&(ch.done-1) == 0 }
 
 // chooseForTimes is choose for a sensor's own times. The format gives each such column a style from scratch,
 // but they are whole numbers, and their errors are like the last sensor's.
-func (ch *chooser) chooseForTimes(column []int64) style {
+func (ch *chooser) chooseForTimes(column []int64) (style, []float64) {
 	const tryEvery = 32
 	ch.done++
 	s := ch.style
@@ -51,7 +51,7 @@ func (ch *chooser) chooseForTimes(column []int64) style {
 		ch.chooseErrors(&s, column, repeats)
 	}
 	ch.last = s
-	return s
+	return s, ch.positions
 }
 
 // These are shares of a column's rows.
@@ -59,7 +59,7 @@ const someRepeats, mostlyRepeats = 0.05, 0.6
 
 func sizeOf(change float64) int { return min(max(int(math.Round(4*log2(change))), -1400), 1400) }
 
-func (ch *chooser) choose(column []int64) style {
+func (ch *chooser) choose(column []int64) (style, []float64) {
 	s := ch.style
 	ch.done++
 	ch.chooseGrid(&s, column)
@@ -73,7 +73,7 @@ func (ch *chooser) choose(column []int64) style {
 	if refitted || ch.isThorough() || s.grid != ch.style.grid || s.repeats || repeats > mostlyRepeats {
 		ch.chooseErrors(&s, column, repeats)
 	}
-	return s
+	return s, ch.positions
 }
 
 // chooseGrid keeps the last column's grid if it fits, and fills positions.
@@ -238,44 +238,4 @@ func (ch *chooser) findPartners(alone *predictor, changes []float64) (partners [
 		}
 	}
 	return partners
-}
-
-// chooseErrors tries the ways to code errors on the start of the column, one choice at a time.
-func (ch *chooser) chooseErrors(s *style, column []int64, repeats float64) {
-	defer ch.room.release(ch.room.height())
-	trial := ch.room.ints.clone(column[:min(len(column), 1200)])
-	surprise, cache := ch.room.floats.zeros(len(trial)), ch.room.cache()
-	cost := func(candidate style) float64 {
-		copied := *ch.columns
-		copied.style, copied.cache = candidate, cache
-		clear(cache)
-		c := &coder{mode: counting, width: math.MaxUint64}
-		copied.codeRows(c, trial, surprise)
-		return c.bits
-	}
-	least := cost(*s) - 6
-	try := func(change func(*style)) bool {
-		candidate := *s
-		if change(&candidate); candidate.bell < 0 || candidate.bell >= len(bells) || candidate.memory < 0 || candidate.memory >= len(memories) {
-			return false
-		}
-		bits := cost(candidate)
-		if !(bits < least) {
-			return false
-		}
-		*s, least = candidate, bits
-		return true
-	}
-	if repeats > someRepeats || s.repeats {
-		try(func(s *style) { s.repeats = !s.repeats })
-	}
-	if len(trial) < 30 {
-		return
-	}
-	for _, step := range []int{1, -1} {
-		for try(func(s *style) { s.bell += step }) {
-		}
-		for try(func(s *style) { s.memory += step }) {
-		}
-	}
 }

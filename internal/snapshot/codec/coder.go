@@ -23,6 +23,9 @@ type coder struct {
 	data  []byte
 	next  int
 	bits  float64
+	// One that counts may also list what it adds.
+	isTrial bool
+	trial   trial
 }
 
 func newWriter(dst []byte) *coder { return &coder{width: math.MaxUint64, data: dst} }
@@ -47,7 +50,10 @@ func (c *coder) byte() uint64 {
 func (c *coder) narrow(unit, start, size uint64) {
 	switch c.mode {
 	case counting:
-		c.bits += log2(float64(c.width) / float64(unit*size))
+		bits := bitsOf(unit * size)
+		if c.bits += bits; c.isTrial {
+			c.trial = append(c.trial, term{bits: bits})
+		}
 	case reading:
 		c.low -= unit * start
 		for c.width = unit * size; c.width < 1<<56; c.width <<= 8 {

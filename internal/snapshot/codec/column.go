@@ -60,8 +60,8 @@ func (r *room) newColumns(rows int, wide bool) columns {
 	return cs
 }
 
-// codeValues codes a column as it is. When writing, choose gives its style.
-func (cs *columns) codeValues(c *coder, column []int64, choose func([]int64) style) {
+// codeValues codes a column as it is. When writing, choose gives its style, and its values' positions.
+func (cs *columns) codeValues(c *coder, column []int64, choose func([]int64) (style, []float64)) {
 	constant := true
 	for _, v := range column {
 		constant = constant && v == column[0]
@@ -73,9 +73,9 @@ func (cs *columns) codeValues(c *coder, column []int64, choose func([]int64) sty
 		}
 		return
 	}
-	next := cs.style
+	next, positions := cs.style, []float64(nil)
 	if c.mode == writing {
-		next = choose(column)
+		next, positions = choose(column)
 	}
 	cs.codeStyle(c, next)
 	var surprise []float64
@@ -85,7 +85,7 @@ func (cs *columns) codeValues(c *coder, column []int64, choose func([]int64) sty
 	} else {
 		surprise = cs.room.floats.zeros(len(column))
 	}
-	cs.codeRows(c, column, surprise)
+	cs.codeRows(c, column, positions, surprise)
 
 	cs.surprises = append(cs.surprises, surprise)
 	share := 1 / float64(min(len(cs.surprises), 32))
@@ -133,7 +133,7 @@ func (cs *columns) partner(back int) []float64 {
 
 // codeRows is the hot loop. Every product is converted to float64 before it is added,
 // which stops a compiler from fusing the two and so giving other bits.
-func (cs *columns) codeRows(c *coder, column []int64, surprise []float64) {
+func (cs *columns) codeRows(c *coder, column []int64, positions, surprise []float64) {
 	s := &cs.style
 	weights, size := s.predictor.floats(), quarters(s.size)
 	lags := max(s.predictor.terms-termLags, 0)
@@ -147,6 +147,7 @@ func (cs *columns) codeRows(c *coder, column []int64, surprise []float64) {
 		cs.repeat = [8]chance{}
 	}
 
+	isPlaced := positions != nil && s.grid.even() && !s.inexact // Its points say all.
 	var x float64
 	column[0], x = cs.codeFirst(c, column[0])
 	at := newLevel(x)
@@ -163,18 +164,22 @@ func (cs *columns) codeRows(c *coder, column []int64, surprise []float64) {
 				continue
 			}
 		}
-		column[i], x = cs.codeValue(c, bell, column[i], at.last, expected, spread)
+		if isPlaced {
+			x = float64(cs.codePoint(c, bell, int64(positions[i]), expected, spread))
+		} else {
+			column[i], x = cs.codeValue(c, bell, column[i], at.last, expected, spread)
+		}
 		miss := x - expected
 		if !(math.Abs(miss) < maxModeled) {
 			miss = 0
 		}
-		surprise[i], cs.changes[maxLags+i] = min(max(miss/size, -6), 6), x-at.last
-		if limit := float64(jump * max(spread, size)); math.Abs(miss) > limit {
+		surprise[i], cs.changes[maxLags+i] = atMost(atLeast(miss/size, -6), 6), x-at.last
+		if limit := float64(jump * atLeast(spread, size)); math.Abs(miss) > limit {
 			at, cs.changes[maxLags+i], miss = newLevel(x), 0, limit
 		} else {
 			at.add(x)
 		}
-		seen = min(seen+1, memory)
+		seen = atMost(seen+1, memory)
 		spread += (math.Abs(miss) - spread) / seen
 	}
 }
@@ -207,9 +212,7 @@ func (cs *columns) codeValue(c *coder, b *bell, stored int64, last, expected, sp
 		if ok {
 			point = g.point(v)
 		}
-		// Rounding to the grid adds to the error that was measured, and is added again by the bins.
-		spread = math.Sqrt(max(float64(spread*spread)-0.053, float64(spread*spread)/4, 1e-4))
-		return cs.codeExact(c, stored, v, c.near(b, point, bounded(expected), min(spread, maxIndex), &cs.escapes))
+		return cs.codeExact(c, stored, v, cs.codePoint(c, b, point, expected, spread))
 	}
 	if !ok {
 		v = last
@@ -221,20 +224,50 @@ func (cs *columns) codeValue(c *coder, b *bell, stored int64, last, expected, sp
 	reach := math.Abs(expected) + float64(3*spread)
 	cell := max(g.spacing(reach), trimmed(reach, 0)/(1<<44))
 	edge := func(n int64) int64 { return g.index(float64(float64(n) * cell)) }
-	index, n := g.index(v), int64(0)
+	var index, n, nearest, nearestEdge int64
 	if c.mode != reading {
-		if n = rounded(v / cell); edge(n) > index {
+		index, nearest = g.index(v), rounded(v/cell)
+		if n, nearestEdge = nearest, edge(nearest); nearestEdge > index {
 			n--
 		}
 	}
-	n = c.near(b, n, bounded(expected/cell), min(max(spread/cell, 0.05), maxIndex), &cs.escapes)
-	low, high := edge(n), edge(n+1)
+	n = c.near(b, n, bounded(expected/cell), atMost(atLeast(spread/cell, 0.05), maxIndex), &cs.escapes)
+	low, high := nearestEdge, nearestEdge
+	if c.mode == reading || n != nearest {
+		low = edge(n)
+	}
+	if c.mode == reading || n+1 != nearest {
+		high = edge(n + 1)
+	}
 	if c.flag(&cs.inCell, low <= index && index < high) {
 		index = low + int64(c.below(uint64(index-low), uint64(high-low)))
 	} else {
 		index = low + c.number(&cs.slips, index-low)
 	}
 	return cs.codeExact(c, stored, v, index)
+}
+
+// codePoint codes one of an even grid.
+func (cs *columns) codePoint(c *coder, b *bell, point int64, expected, spread float64) int64 {
+	// Rounding to the grid adds to the error that was measured, and is added again by the bins.
+	square := float64(spread * spread)
+	spread = math.Sqrt(atLeast(atLeast(square-0.053, float64(square/4)), 1e-4))
+	return c.near(b, point, bounded(expected), atMost(spread, maxIndex), &cs.escapes)
+}
+
+// atLeast and atMost are max and min, for a limit that is not zero, and is NaN only if v is. Those take several times as long.
+func atLeast(v, limit float64) float64 {
+	if v < limit {
+		return limit
+	}
+	return v
+}
+
+func atMost(v, limit float64) float64 {
+	if v > limit {
+		return limit
+	}
+	return v
 }
 
 func bounded(v float64) float64 {
@@ -253,6 +286,9 @@ func (cs *columns) codeExact(c *coder, stored int64, v float64, key int64) (int6
 		index = g.indexAt(key)
 	} else if position = g.number(key); !(math.Abs(position) < maxModeled) {
 		position = 0
+	}
+	if !cs.style.inexact && c.mode != reading {
+		return stored, position
 	}
 	if !cs.style.inexact {
 		return g.stored(index, cs.wide), position

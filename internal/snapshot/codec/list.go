@@ -73,7 +73,10 @@ func (ch *chooser) chooseList(column []int64) []int64 {
 	}
 	var saved float64
 	for i, v := range column[1:] {
-		if rank, _ := slices.BinarySearch(list, v); v != column[i] && 0 < rank && rank < len(list)-1 {
+		if v == column[i] {
+			continue
+		}
+		if rank, _ := slices.BinarySearch(list, v); 0 < rank && rank < len(list)-1 {
 			saved += log2(max((keys[rank+1]-keys[rank-1])/2, 1))
 		}
 	}

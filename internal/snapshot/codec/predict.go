@@ -93,11 +93,12 @@ const target = maxTerms
 func dot(a, b []float64) float64 {
 	var s0, s1, s2, s3 float64
 	b = b[:len(a)]
-	for ; len(a) >= 4 && len(b) >= 4; a, b = a[4:], b[4:] {
-		s0, s1, s2, s3 = s0+float64(a[0]*b[0]), s1+float64(a[1]*b[1]), s2+float64(a[2]*b[2]), s3+float64(a[3]*b[3])
+	i := 0
+	for ; i < len(a)-3; i += 4 {
+		s0, s1, s2, s3 = s0+float64(a[i]*b[i]), s1+float64(a[i+1]*b[i+1]), s2+float64(a[i+2]*b[i+2]), s3+float64(a[i+3]*b[i+3])
 	}
-	for i, v := range a {
-		s0 += float64(v * b[i])
+	for ; i < len(a); i++ {
+		s0 += float64(a[i] * b[i])
 	}
 	return s0 + s1 + s2 + s3
 }

@@ -10,6 +10,7 @@ type room struct {
 	cached int // How many of those are in use.
 	// These choose for a block's values, its times, and a column that is coded alone.
 	ofValues, ofTimes, ofAlone chooser
+	best, tried                trial
 	written                    []byte
 }
 

@@ -30,8 +30,16 @@ func newSurvey(r *room, stored []int64, wide bool) *survey {
 	return s
 }
 
+// distinctOf returns each value once, in rising order. Most repeat, so it sifts those out before it sorts.
 func distinctOf(r *room, stored []int64) []int64 {
-	rising := r.ints.clone(stored)
+	const slotBits = 11
+	var seen [1 << slotBits]int64
+	rising := r.ints.empty(len(stored))
+	for _, v := range stored {
+		if slot := &seen[uint64(v)*0x9e3779b97f4a7c15>>(64-slotBits)]; *slot != v || v == 0 {
+			*slot, rising = v, append(rising, v)
+		}
+	}
 	slices.Sort(rising)
 	return slices.Compact(rising)
 }
@@ -160,6 +168,9 @@ func (s *survey) multiples(l lattice) grid {
 	for _, v := range s.values {
 		for rest := l.index(v) - first; rest != 0; {
 			step, rest = rest, step%rest
+		}
+		if step == 1 || step == -1 {
+			break
 		}
 	}
 	step = min(max(step, -step, 1), 1<<30)
