@@ -53,19 +53,23 @@ func isStepped(s stretch) bool { return s.Incarnation == sample.Stepped }
 
 // laneHoles finds the flaws of one lane within the filled spans.
 func laneHoles(list []stretch, want shape, filled sample.Spans, told *told) []Hole {
-	stepped := steppedHoles(list, want)
-	if len(stepped) > 0 {
-		list = slices.DeleteFunc(slices.Clone(list), isStepped)
+	if !slices.ContainsFunc(list, isStepped) {
+		return holesOfLives(list, want, filled, told)
 	}
+	stepped := slices.DeleteFunc(slices.Clone(list), func(s stretch) bool { return !isStepped(s) })
+	holes := holesOfLives(slices.DeleteFunc(slices.Clone(list), isStepped), want, filled, told)
+	return append(afterTies(holes, stepped), steppedHoles(stepped, want)...)
+}
+
+// holesOfLives is laneHoles for stretches that are not Stepped.
+func holesOfLives(list []stretch, want shape, filled sample.Spans, told *told) []Hole {
 	lives := byIncarnation(list)
-	overlap := false
 	for i := 1; i < len(lives); i++ {
-		overlap = overlap || hull(lives[i]).From < hull(lives[i-1]).To
+		if hull(lives[i]).From < hull(lives[i-1]).To {
+			return overlappingHoles(lives, want, filled, told)
+		}
 	}
-	if !overlap {
-		return append(newChecker(list, want).holes(filled, told), stepped...)
-	}
-	return append(overlappingHoles(lives, want, filled, told), stepped...)
+	return newChecker(list, want).holes(filled, told)
 }
 
 // hull is the span from some stretches' first sample to their last.
@@ -101,14 +105,11 @@ func overlappingHoles(lives [][]stretch, want shape, filled sample.Spans, told *
 	return holes
 }
 
-// steppedHoles declares the spans that have Stepped samples: one for all that follow one another closely.
+// steppedHoles declares the spans of some Stepped stretches: one for all that follow one another closely.
 func steppedHoles(list []stretch, want shape) []Hole {
 	var holes []Hole
 	near := max(sample.Second, jitterSpacings*want.period)
 	for _, s := range list {
-		if !isStepped(s) {
-			continue
-		}
 		from := s.Start - 1
 		if n := len(holes); n > 0 && from-holes[n-1].Span.To <= near {
 			from, holes = holes[n-1].Span.From, holes[:n-1]
