@@ -300,10 +300,11 @@ func (l *lane) mayLack(kind sample.KindID, span sample.Span) bool {
 // one message can't each pass for a resend of the other.
 func news(others []log.Entry, e *log.Entry, shape series.Shape) (span sample.Span, replaces bool) {
 	others = series.WithoutCarriesOf(others, e.ID, shape.Kind)
-	earlier := slices.DeleteFunc(slices.Clone(others), func(other log.Entry) bool {
-		isLater := cmp.Or(cmp.Compare(other.Arrived, e.Arrived), cmp.Compare(other.ID.Taker, e.ID.Taker), cmp.Compare(other.ID.Number, e.ID.Number)) > 0
-		return isLater && other.Flags&log.Void == 0
-	})
+	isLater := func(other log.Entry) bool {
+		order := cmp.Or(cmp.Compare(other.Arrived, e.Arrived), cmp.Compare(other.ID.Taker, e.ID.Taker), cmp.Compare(other.ID.Number, e.ID.Number))
+		return order > 0 && other.Flags&log.Void == 0
+	}
+	earlier := slices.DeleteFunc(slices.Clone(others), isLater)
 	span, replaces = series.News(earlier, e, shape)
 	mayReachFurther := shape.OnChange && span.To != sample.Forever // A value is restated as far as the signs of life go.
 	if span.Empty() || replaces && !mayReachFurther || len(earlier) == len(others) {
@@ -313,7 +314,11 @@ func news(others []log.Entry, e *log.Entry, shape series.Shape) (span sample.Spa
 	if mayReachFurther {
 		span = span.Hull(further)
 	}
-	return span, replaces || replacesLater
+	// Beside a later copy of itself, it would seem to replace nothing.
+	mayBeCopy := func(other log.Entry) bool {
+		return e.Form == log.Field && isLater(other) && other.Flags&log.Carry == 0 && !other.Span.Clip(e.Span).Empty()
+	}
+	return span, replaces || replacesLater || slices.ContainsFunc(others, mayBeCopy)
 }
 
 // readSoFar returns the shapes of some groups, and how far each may have been read.
