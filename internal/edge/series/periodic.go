@@ -146,7 +146,7 @@ func (s *sensor) gapBehind(t, period sample.Time) sample.Span {
 }
 
 // recentSteps fills a buffer with the steps that led to a sample, the latest first.
-// It leaves out a long step up to a birth, which shows when the gateway connected, and no pace.
+// It leaves out a long step up to a birth, which shows when the gateway connected, and no pace. Nor does one from one offset to another.
 func (s *sensor) recentSteps(steps []sample.Time, i int, period sample.Time) []sample.Time {
 	since := s.kept[i].Farm() - paceMemory(period)
 	for ; i > 0 && len(steps) < cap(steps) && s.kept[i-1].Farm() > since; i-- {
@@ -156,7 +156,7 @@ func (s *sensor) recentSteps(steps []sample.Time, i int, period sample.Time) []s
 			continue
 		}
 		reconnected := s.kept[i].Mode == Last && step > period*5/4
-		if !reconnected {
+		if !reconnected && isOfOneClock(&s.kept[i-1], &s.kept[i]) {
 			steps = append(steps, step)
 		}
 	}

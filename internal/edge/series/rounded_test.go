@@ -121,3 +121,16 @@ func TestALegThatLagsDoesNotMarkWhatCameOnTime(t *testing.T) {
 		}
 	}
 }
+
+// The clock steps back within a second, whose two parts then lie 95 ms apart.
+func TestASeamSetsNoPaceForRoundedTimes(t *testing.T) {
+	s := story{shape: tenHertz}
+	for n := range sample.Time(200) {
+		r := says(n/10*second, float64(n))
+		if n >= 105 {
+			r.Time, r.Offset = r.Time-sample.Hour, sample.Hour+95*ms
+		}
+		s.send(n*100*ms+100*ms, r)
+	}
+	s.expectHoles(t, between(5*second, 19*second))
+}
