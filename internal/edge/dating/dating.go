@@ -51,6 +51,8 @@ type Terms struct {
 	Settled sample.Time
 	// Yield, if set, is called between sensors, so that other work can go first.
 	Yield func()
+	// period is the sensor's declared one.
+	period sample.Time
 	// isStepUnknown says that gaps can't be told from steps: the sensor seems slow, but may have sent only part of a shuffled backlog.
 	isStepUnknown bool
 	// hasResends says that the pieces are an outline, which lacks the values by which to leave those out.

@@ -72,6 +72,7 @@ type era struct {
 	admin  records.Clock // The last word of one. Its offset takes the place of zero.
 	far    sample.Time
 	step   sample.Time
+	period sample.Time // The declared one.
 	prior  sample.Time // The offset before all the pieces.
 
 	last    *piece // Nil before the first.
@@ -82,7 +83,7 @@ type era struct {
 // dateLive marks the live pieces, and gives them their offsets. It returns the last that is beyond doubt, and whether a declaration shows a later step back.
 func dateLive(pieces []piece, chains []*chain, step sample.Time, terms Terms) (proved *piece, showsStep bool) {
 	e := era{clocks: terms.Clocks, admin: records.LastAdminClock(terms.Clocks), prior: terms.offsetBy(terms.Settled), far: FarBack + 2*step, step: step, settled: true}
-	e.chains = chains
+	e.chains, e.period = chains, terms.period
 	for i := range pieces {
 		p := &pieces[i]
 		p.live = p.settled

@@ -36,7 +36,7 @@ func Periodic(samples []Sample, period sample.Time, fresh Fresh, terms Terms) Co
 	admin := records.LastAdminClock(terms.Clocks).At
 	terms.Settled = max(terms.Settled, admin)
 	settled, step := terms.Settled, usualStep(samples, period)
-	terms.isStepUnknown = step > period*3/2 && isScattered(samples)
+	terms.period, terms.isStepUnknown = period, step > period*3/2 && isScattered(samples)
 	originals := resends(samples, step, fresh)
 	isNew := func(i int) bool {
 		_, resent := originals[i]

@@ -75,3 +75,42 @@ func TestARoundedSampleThatEqualsOneOfTheFirstRunStaysWithItsMessage(t *testing.
 		}
 	}
 }
+
+// A twin's clock steps back an hour at 29.5 s, so both runs have that second. It sends every 5 s.
+func TestAStepBackWithinARoundedSecondShowsByTheNextFlush(t *testing.T) {
+	var samples []Sample
+	w := Watch{Period: 100 * ms}
+	send := func(at, first, last, back sample.Time) { // In tenths of a second.
+		stamp := func(n sample.Time) sample.Time { return epoch + n/10*second - back }
+		for range 2 {
+			for n := first; n <= last; n++ {
+				samples = append(samples, Sample{Stamp: stamp(n), Arrived: at, Says: uint64(n)})
+				w.Continues(stamp(max(first, n-1)), stamp(n))
+			}
+			w.Add(Sent{First: stamp(first), Last: stamp(last), Arrived: at, Says: uint64(last)}, at)
+		}
+	}
+	var look bool
+	for n := sample.Time(50); n <= 350; n += 50 {
+		at := epoch + n*100*ms + 38*ms
+		switch {
+		case n < 300:
+			send(at, n-49, n, 0)
+		case n == 300:
+			send(at, 295, n, sample.Hour)
+			send(at, n-49, 294, 0)
+		default:
+			send(at, n-49, n, sample.Hour)
+		}
+		_, look = w.Check(nil, at)
+	}
+	if !look {
+		t.Error("the watch asks for no look")
+	}
+	Periodic(samples, 100*ms, nil, Terms{})
+	for _, s := range samples {
+		if !OnTime(s.farm(), epoch+sample.Time(s.Says)*100*ms) {
+			t.Fatalf("sample %d has the offset %v s", s.Says, s.Offset.Seconds())
+		}
+	}
+}

@@ -26,8 +26,12 @@ func (e *era) takeOver(pieces []piece) {
 	first, second := e.last.chain.pieces, pieces[latest].chain.pieces
 	end, p := first[len(first)-1], second[len(second)-1]
 	back, length := end.last+e.step-second[0].first, second.under(0).Len()+e.step
+	var shared sample.Time // The step may fall within a rounded second, which both runs then have.
+	if e.period <= sample.Second/2 && e.step == sample.Second && end.last%sample.Second == 0 && second[0].first%sample.Second == 0 {
+		shared = sample.Second
+	}
 	inOneFlush := distance(max(end.arrived, end.flushed), second[0].arrived) <= steadyWithin/2
-	if p.chain.lastLive != nil || !inOneFlush || back <= Tolerance+steadyWithin || length < max(steadyWithin, leastSteps*e.step) {
+	if p.chain.lastLive != nil || !inOneFlush || back-shared <= Tolerance+steadyWithin || length < max(steadyWithin, leastSteps*e.step) {
 		return
 	}
 	if slices.ContainsFunc(pieces, func(o piece) bool {
@@ -36,7 +40,9 @@ func (e *era) takeOver(pieces []piece) {
 		return // It may be a shuffled backlog.
 	}
 	expected := e.lag + back
-	fits := func(lag sample.Time) bool { return distance(lag, expected) <= min(steadyWithin, length/3) }
+	fits := func(lag sample.Time) bool {
+		return min(distance(lag, expected), distance(lag, expected-shared)) <= min(steadyWithin, length/3)
+	}
 	if fits(p.lag()) && fits(second.leastLag()) {
 		p.offset = e.afresh(p, min(expected, p.lag()))
 		p.live, p.chain.lastLive = true, p

@@ -170,6 +170,9 @@ func (d *doubt) add(s Sent, step, now sample.Time) {
 	d.climb.add(&s, step)
 	d.isBacklog = d.isBacklog || s.lag()-s.Offset > liveAfter+step
 	d.settled, d.heard, d.given = min(d.settled, s.Arrived-1), now, s
+	if d.hasJustHad(&s) {
+		return
+	}
 	slot := steadyWithin
 	if now-d.began > 2*likelyAfter {
 		slot = likelyAfter
@@ -177,6 +180,14 @@ func (d *doubt) add(s Sent, step, now sample.Time) {
 	if n := len(d.sent); n == 0 || d.sent[n-1].Arrived/slot != s.Arrived/slot || !d.sent[n-1].absorb(s, step) {
 		d.sent = append(d.sent[:min(n, mostPieces)], s) // With more, the next check ends the doubt anyway.
 	}
+}
+
+// hasJustHad reports whether some samples are a copy from the same flush, as a twin's are. They would form a chain of their own.
+func (d *doubt) hasJustHad(s *Sent) bool {
+	const few = 8
+	return slices.ContainsFunc(d.sent[max(0, len(d.sent)-few):], func(had Sent) bool {
+		return s.repeats(&had) && had.First <= s.First && distance(had.Arrived, s.Arrived) <= steadyWithin/2
+	})
 }
 
 // absorb makes one of two that follow each other, either way round, with the lesser lag.
@@ -236,7 +247,7 @@ func (w *Watch) Check(clocks []records.Clock, now sample.Time) (settled sample.T
 		w.doubt, w.newest = nil, last // An admin's word is no step of the clock.
 		return 0, false
 	}
-	course, differs := d.date(w.Sensor, w.step(), clocks, now)
+	course, differs := d.date(Terms{Sensor: w.Sensor, Clocks: clocks, period: w.Period}, w.step(), now)
 	d.noteDispute(&course, now)
 	if differs {
 		d.stirred = now
@@ -297,7 +308,7 @@ func (w *Watch) MovesUpTo(s *Sent) sample.Time {
 func (w *Watch) Heard() sample.Time { return w.doubt.heard }
 
 // date reports whether some samples need other offsets or marks than they were last found to.
-func (d *doubt) date(sensor records.SensorID, step sample.Time, clocks []records.Clock, now sample.Time) (course Course, differs bool) {
+func (d *doubt) date(terms Terms, step, now sample.Time) (course Course, differs bool) {
 	slices.SortStableFunc(d.sent, func(a, b Sent) int { return cmp.Compare(a.Arrived, b.Arrived) })
 	kept := d.sent[:1]
 	for _, s := range d.sent[1:] {
@@ -317,7 +328,8 @@ func (d *doubt) date(sensor records.SensorID, step sample.Time, clocks []records
 		}
 		pieces = append(pieces, p)
 	}
-	course = date(pieces, step, Terms{Clocks: clocks, Sensor: sensor, Settled: d.settled, hasResends: true})
+	terms.Settled, terms.hasResends = d.settled, true
+	course = date(pieces, step, terms)
 	for i, p := range pieces[len(pieces)-len(d.sent):] {
 		if !agree(p.offset, d.sent[i].Offset) && !d.fitsAsWell(&p, d.sent[i].Offset) {
 			d.sent[i].Offset, differs = p.offset, true
