@@ -240,7 +240,7 @@ One detail was inexact: it said that the backlog "has yet to end", also while th
 
 ## Rounded times
 
-The first four are judged by somebody who did not write them. The last two have yet to be.
+Judged by somebody who did not write them.
 
 | Check | Verdict |
 |---|---|
@@ -248,5 +248,16 @@ The first four are judged by somebody who did not write them. The last two have 
 | `declaresRounding`: `source_silent` | Was **too wide:** a span of a second could hold a time with samples. It must now lie between two whole seconds |
 | Drawn values have only single returns | It avoids a true fault: two values that return in a row were taken for a resend. A full second now keeps them ([rounded-slow](bugs/rounded-slow.md)), which a unit test holds. Seeds from 87,750,000 on have the model's own values |
 | `mayLack`: a span between two rounded times | Stays. Every stamp is a whole second and the span has none, so it can't hide a lost sample. Records list the same spans, and the manual now says that alerts may. It does let a span begin among a second's samples, which are nanoseconds apart |
-| `offline.points`: the order within a rounded second | As strict. It wants the order taken, where it wanted that of the first sending, which put a birth's sample first |
-| `liesBetweenRoundedTimes`, with a wrong clock | Looser. Dated times are not whole seconds, so it also takes a span of under a second in which no sample is dated |
+| `offline.points`: the order within a rounded second | As strict. It wants the order taken, where it wanted that of the first sending, which put a birth's sample first. But where the farm dates the samples, it took the farm's order. `checkOrderWithinSeconds` now wants the order taken in each record |
+| `liesBetweenRoundedTimes`, with a wrong clock | Was **too wide.** It also took any span between two whole seconds, which could hold dated samples, or nine of a right clock's. That hid a true fault. A span must now hold no sample's time, and `checkRoundedSilences` wants no silence to hold a sample of its record |
+
+## Four more of 0.6.0
+
+Judged by reading, by somebody who wrote none of them.
+
+| Check | Verdict |
+|---|---|
+| `promise/undated.go` | Stays. A span must be a true silence of a gateway that was far behind. An empty one may name any group while one of the record's was, as headquarters lists all if none is unverified. It hides no sample, and must be revised |
+| Silence counted from a rule's start | Stricter for an early alert. The start is the farm's own word, held between the rule's submission and its coming into force. With no alert it is the latest of those, so a silence that only an earlier start completes may go unraised |
+| `withoutSteady` | Was **too wide.** Once a value had stood for a second, and for the first value, it dropped repeats however close, so a doubled sample passed. One within 0.5 s of the last now fails |
+| The reference evaluator's `excused` | As strict. It is still compared exactly, and follows the manual: only lost spans count as heard, never for an episode whose last alert is a silence. A rule's start and a gate's opening don't |

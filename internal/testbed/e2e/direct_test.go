@@ -158,11 +158,12 @@ func TestACounterReachesHeadquartersWhileEachEdgeFails(t *testing.T) {
 }
 
 // withoutSteady leaves out the samples that a periodic sensor gets once its value has stood for a second, as when its server is starved.
-// The first value may have stood since before the record.
+// The first value may have stood since before the record. They come once a second, so one that is doubled stays.
 func withoutSteady(samples []api.Sample) (changes []api.Sample) {
-	for _, s := range samples {
+	for i, s := range samples {
 		n := len(changes)
-		if n == 0 || s.Value != changes[n-1].Value || n > 1 && time.Duration(s.Time-changes[n-1].Time) < time.Second {
+		isDoubled := i > 0 && time.Duration(s.Time-samples[i-1].Time) < time.Second/2
+		if n == 0 || s.Value != changes[n-1].Value || isDoubled || n > 1 && time.Duration(s.Time-changes[n-1].Time) < time.Second {
 			changes = append(changes, s)
 		}
 	}

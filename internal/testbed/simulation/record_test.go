@@ -220,6 +220,10 @@ func (r *run) sensorsOf(parts ...api.Part) (sensors []*sensor) {
 }
 
 func (a *audit) checkKept(rec *record, s *sensor, span sample.Span) {
+	if s.isRounded() {
+		a.checkRoundedSilences(rec, s)
+		a.checkOrderWithinSeconds(rec, s)
+	}
 	listed, there := rec.listed(s.Stream), make(map[twin]bool, len(rec.readings[s.Stream]))
 	lacking := listed.Minus(s.overlaps) // In an overlap, a listed span declares the step.
 	for i, x := range rec.readings[s.Stream] {

@@ -5,6 +5,7 @@ import (
 
 	"github.com/windsnap/windsnap/internal/base/must"
 	"github.com/windsnap/windsnap/internal/sample"
+	"github.com/windsnap/windsnap/internal/testbed/sim"
 )
 
 // The gateway sends every 5 s, with times rounded to seconds. It is not declared a twin, and its second connection sends nothing.
@@ -12,4 +13,25 @@ func TestRoundedTimesInSlowMessages(t *testing.T) {
 	s := draw(firstOfRoundedTwins+2, must.Get(parseKinds("line,mqtt,sparkplug,switches,faults")))
 	s.gateways[0].declared.twin, s.gateways[0].twin.holds = "", sample.Hour
 	play(t, s, nil, nil)
+}
+
+// roundedStepBack has its clock step in the middle of a second, whose samples so get two times that lie close together.
+func roundedStepBack() *script {
+	s := loneTurbine(sparkplug, oldestFirst)
+	s.gateways[0].every = 5 * second
+	s.gateways[0].becomeTwin(secondFeed{every: 5 * second, rounds: true})
+	s.befall(0, sim.Clock, 29_541*milli, 0, -3600)
+	return s
+}
+
+func TestARecordHasBothPartsOfARoundedSecondInWhichTheClockStepsBack(t *testing.T) {
+	s := roundedStepBack()
+	s.trip(rawLimit, 1, 1, 2*second)
+	play(t, s, nil, oneAlertNear(2*second))
+}
+
+func TestAnAlertInTheFlushAfterARoundedClocksStepBackIsPrompt(t *testing.T) {
+	s := roundedStepBack()
+	s.trip(rawLimit, 1, 1, 31*second)
+	play(t, s, nil, oneAlertNear(31*second))
 }

@@ -1,6 +1,7 @@
 package simulation
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
 	"testing"
@@ -72,13 +73,38 @@ func (s *sensor) isRounded() bool {
 	return s.gateway.twin != nil && s.gateway.twin.rounds && !s.kind.OnChange
 }
 
-// liesBetweenRoundedTimes reports whether the sensor's times are rounded, and a span has no whole second. Samples were due there, and none has such a time.
-// Where the farm dates them, they are still a second apart, and the span must hold none.
+// liesBetweenRoundedTimes reports whether the sensor's times are rounded, and a span of under a second has none of them, whatever their offset.
 func (s *sensor) liesBetweenRoundedTimes(span sample.Span) bool {
-	if s.isRounded() && s.gateway.isDatedByFarm() && span.Len() < second && !slices.ContainsFunc(s.readings, func(x *reading) bool { return span.Has(x.at) }) {
-		return true
+	return s.isRounded() && span.Len() < second && len(s.in(span)) == 0
+}
+
+// checkRoundedSilences wants none to hold a sample of its record. Those of one time lie too close for the other checks to tell.
+func (a *audit) checkRoundedSilences(rec *record, s *sensor) {
+	for _, m := range rec.Missing {
+		holds := func(got api.Sample) bool { return spanOf(m.Span).Has(sample.Time(got.Time)) }
+		if m.Reason == "source_silent" && m.Covers(s.Stream) && slices.ContainsFunc(rec.samples[s.Stream], holds) {
+			a.failIn(rec, "promise 4, listed", "has samples of %v in its silence from %s", s, a.relative(spanOf(m.Span)))
+		}
 	}
-	return s.isRounded() && span.From/second == span.To/second
+}
+
+// checkOrderWithinSeconds wants the values of one stamp in the order taken. Where the farm dates them, the offline run goes by its order.
+func (a *audit) checkOrderWithinSeconds(rec *record, s *sensor) {
+	left := map[int64][]*reading{} // By stamp.
+	for _, got := range rec.samples[s.Stream] {
+		taken, has := left[got.Source]
+		if !has {
+			taken = slices.SortedFunc(slices.Values(a.byStamp(s)[sample.Time(got.Source)]), func(x, y *reading) int {
+				return cmp.Or(cmp.Compare(x.boot, y.boot), cmp.Compare(x.seq, y.seq))
+			})
+		}
+		i := slices.IndexFunc(taken, func(x *reading) bool { return float64(x.value) == float64(got.Value) })
+		if i < 0 {
+			a.failIn(rec, "promise 6, order", "has %v = %v at %s, after a later sample of that stamp", s, float64(got.Value), a.when(sample.Time(got.Time)))
+			return
+		}
+		left[got.Source] = taken[i+1:]
+	}
 }
 
 // twinSender has a queue for each connection, and neither waits for the other.
