@@ -24,17 +24,30 @@ At first an exact count also overruled a whole message's repeat. A leg that rese
 | 87500008 | The check's fault | It ordered a second's samples by when they were sent, and so put a birth's first. The farm had the true order | It wants the order taken |
 | 87500103 | A sample 12 s from its true time, unmarked | After a step back it equalled one of the first run. Its hole doesn't show among ten of one stamp | It goes with the newest beside it in its message (`keepWithSecond`) |
 
-**Open: rounded times from a wrong clock.** Seed 87500103 fails, and with `-draw line,mqtt,sparkplug,clocks` so do five or more of 87500200 to 87500209. None is traced.
+**With a wrong clock too,** five of six seeds failed. None of the causes was a failure to see that stamps are rounded, and the first three hold for other samples too.
 
-- A record lists one whole second as `source_silent`, though its samples came (87500103, 87500201, 87500203, 87500204, 87500207). Whether it also lacks them is not known. The words are those for a slow sensor, so `newChecker` in `assemble/check.go` has found a usual spacing far above the period.
-- A record lacks a sample taken at an hour's step back, and doesn't list it (87500202).
-- Some alerts are late, by 1.8 s in 87500103.
+| Seed | What it was | Cause | Fix |
+|---|---|---|---|
+| 87500103, 201, 203, 204, 207 | A silence that held nine of a second's samples | HQ checks a lane without its Stepped samples, so each pause began at a second's first. A right clock had that too, but the check took any span within one whole second | A silence begins after the samples that share its start, and says that times are rounded (`assemble/ties.go`) |
+| 87500202 | Samples at a step were neither there nor listed | They were moved to 95 ms after the last of the first run, a time that was recorded as whole. Both of the twin's copies moved. Among the later entries each passed for a resend, so the span was said to replace nothing | An entry beside a later one of its times replaces (`news` in `source/late.go`) |
+| 87500202 | An alert named 5 s as missing, and the farm had them | Those 95 ms passed for the sensor's pace, which put a hole in each second | A step between two offsets sets no pace |
+| 87500202, 87500103 | Late alerts | A second run must fill just the time that the first leaves, and both had the second of the step. The watch also took a twin's copy for a shuffled backlog | Either size of step fits (`dating/takeover.go`), and the watch leaves out such a copy |
 
-The test's gateway rounds before it adds its clock's error, so in 87500204 and 87500207 stamps are not whole seconds, and `MayBeRounded` doesn't take them. A real one would round last. The others' are whole.
+A second run shows at once only after three stamps, as a slow sensor's does. Until then it waits as in [clock-11](clock-11.md).
+The test's gateway rounds before it adds its clock's error, so some seeds' stamps are not whole seconds. The count and dating don't take those for rounded.
 
-**Wrong guesses.** Dating's step was blamed for 87500009, where dating marked nothing. The order of arrival was blamed for the values of 87500008.
+**Open,** with `-draw line,mqtt,sparkplug,clocks`. The causes are from reading, and not yet shown by a fix.
+
+- 87750200: the rest of second 75 came at 80 s, and the clock stepped back over it at 83 s. Revision 1, of 107 s, has only that second's first sample. Revision 2 has all.
+  `noteChanges` in `state/outdated.go` holds no record back for late periodic samples, since their lack shows as a gap. That of a second's rest does not.
+- 87750204: a twin's sample is there twice after a step back of 2 s. It is not traced. Such a step gets no offset, so both runs share stamps.
+- 87500209: a silence is dated 1.1 s late. A twin's copy of a rounded second is logged (`sift` in `series/twin.go`), and so heard at its arrival, where an exact one is dropped.
+
+**Wrong guesses.** Dating's step was blamed for 87500009, where dating marked nothing. The order of arrival was blamed for the values of 87500008. `newChecker` was blamed for the silences.
+To spread a second's samples over it would let all else treat them as exact. That was not built: a sample's place depends on which are copies, and so would move as a second fills.
 
 **The limit.** The count proves nothing in a second that lacks samples, so a copy out of turn is kept there, unless its message shows that it begins the second. In one with more than the rate allows, a return can pass for a copy: if it is another edge's first sample, or two values return in a row.
-A whole message that repeats the latest samples is a resend, as on any gateway. Sensors of over about 500 Hz may have too many samples to count.
+Records list each such second, and say that an equal sample is there once. A whole message that repeats the latest samples is a resend, as on any gateway. Sensors of over about 500 Hz may have too many samples to count.
 
-**Tests.** `TestTheRateTellsCopiesFromReturnsInARoundedTime`, `TestOneEntryMayHaveBothLegs`, `TestARoundedTimeIsNotSettledWhileAnEdgeMayHaveMoreOfIt`, `TestRoundedStampsAreASecondApart`, `TestALegThatLagsDoesNotMarkWhatCameOnTime`, `TestBirthsAheadOfRoundedStampsMarkNothing`, `TestARoundedSampleThatEqualsOneOfTheFirstRunStaysWithItsMessage`, and `TestRoundedTimesInSlowMessages` in the simulation.
+**Tests.** `TestTheRateTellsCopiesFromReturnsInARoundedTime`, `TestOneEntryMayHaveBothLegs`, `TestARoundedTimeIsNotSettledWhileAnEdgeMayHaveMoreOfIt`, `TestRoundedStampsAreASecondApart`, `TestALegThatLagsDoesNotMarkWhatCameOnTime`, `TestBirthsAheadOfRoundedStampsMarkNothing`, `TestARoundedSampleThatEqualsOneOfTheFirstRunStaysWithItsMessage`, `TestNoSilenceHoldsTheSamplesOfARoundedTime`,
+`TestATwinsMovedSampleReplacesWhatWasRecordedBesideALaterOne`, `TestASeamSetsNoPaceForRoundedTimes`, `TestAStepBackWithinARoundedSecondShowsByTheNextFlush`, and the simulation's `rounded_test.go`.
