@@ -1,6 +1,7 @@
 package catalog
 
 import (
+	"encoding/binary"
 	"fmt"
 	"math"
 	"regexp"
@@ -66,6 +67,9 @@ func (k *Kind) QualityOf(v float64, own sample.Quality) sample.Quality {
 
 // FlagNoValues gives a run of the kind new qualities, in which each mark is bad. It reports false, and changes nothing, if there is no mark.
 func (k *Kind) FlagNoValues(r *sample.Run) bool {
+	if k.NoValue == nil && !r.Wide && k.hasAll(r.Values) {
+		return false
+	}
 	var quality []byte
 	for row := range r.Count {
 		for column := range r.Sensors {
@@ -83,6 +87,17 @@ func (k *Kind) FlagNoValues(r *sample.Run) bool {
 		r.Quality = quality
 	}
 	return quality != nil
+}
+
+// hasAll reports whether none of some float32s lies beyond its range.
+func (k *Kind) hasAll(values []byte) bool {
+	low, high := k.Min, k.Max
+	for ; len(values) >= 4; values = values[4:] {
+		if v := float64(math.Float32frombits(binary.LittleEndian.Uint32(values))); v < low || v > high {
+			return false
+		}
+	}
+	return true
 }
 
 // Marks returns the values that the marks of its row give.

@@ -1,16 +1,16 @@
 package sample
 
-import (
-	"iter"
-	"strings"
-)
+import "iter"
 
 // Kinds is a set of kinds: a bit for each, with no zero bytes at the end, so equal sets are equal strings.
 type Kinds string
 
+// A set of up to usualKinds is put together on the stack.
+const usualKinds = 512
+
 // KindsOf makes a set.
 func KindsOf(kinds ...KindID) Kinds {
-	var bits []byte
+	bits := make([]byte, 0, usualKinds/8)
 	for _, kind := range kinds {
 		for len(bits) <= int(kind/8) {
 			bits = append(bits, 0)
@@ -56,7 +56,7 @@ func (s Kinds) Or(o Kinds) Kinds { return s.combine(o, func(a, b byte) byte { re
 func (s Kinds) Minus(o Kinds) Kinds { return s.combine(o, func(a, b byte) byte { return a &^ b }) }
 
 func (s Kinds) combine(o Kinds, op func(a, b byte) byte) Kinds {
-	bits := make([]byte, max(len(s), len(o)))
+	bits := append(make([]byte, 0, usualKinds/8), make([]byte, max(len(s), len(o)))...)
 	copy(bits, s)
 	for i := range bits {
 		var other byte
@@ -65,7 +65,16 @@ func (s Kinds) combine(o Kinds, op func(a, b byte) byte) Kinds {
 		}
 		bits[i] = op(bits[i], other)
 	}
-	return Kinds(strings.TrimRight(string(bits), "\x00"))
+	for len(bits) > 0 && bits[len(bits)-1] == 0 {
+		bits = bits[:len(bits)-1]
+	}
+	switch string(bits) {
+	case string(s):
+		return s
+	case string(o):
+		return o
+	}
+	return Kinds(bits)
 }
 
 // All ranges over the kinds in rising order.

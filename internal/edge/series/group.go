@@ -156,12 +156,18 @@ func (g *group) add(e *log.Entry) {
 		g.endStill()
 		g.addVoid(e)
 	case e.Form == log.Batch:
-		b := batchOf(e, g.shape.Kind)
-		g.batches = append(g.batches, b)
-		g.hearUntimelyBatch(&b)
+		g.addBatch(partOf(e))
 	default:
 		g.addField(e)
 	}
+}
+
+func (g *group) addBatch(p part) {
+	own := *p.Entry
+	own.Data = p.data
+	b := batchOf(&own, g.shape.Kind)
+	g.batches = append(g.batches, b)
+	g.hearUntimelyBatch(&b)
 }
 
 // addField returns the earliest time that the entry's readings speak of.
@@ -397,6 +403,9 @@ func (g *group) forget(t sample.Time) {
 	g.batches = slices.DeleteFunc(g.batches, func(b batch) bool { return b.span.To <= needed.From })
 	for i := range g.untimely {
 		g.untimely[i].forget(t)
+	}
+	if !slices.ContainsFunc(g.untimely, func(u untimely) bool { return u.times != nil }) {
+		g.untimely = nil
 	}
 	if t < g.forgot+sample.Second {
 		return

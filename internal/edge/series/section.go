@@ -4,6 +4,7 @@ import (
 	"encoding/binary"
 	"iter"
 	"math"
+	"math/bits"
 	"sync"
 	"sync/atomic"
 
@@ -209,7 +210,7 @@ func AppendReadings(dst []byte, readings []Reading) []byte {
 		newSensor := i == 0 || r.Sensor != last.Sensor
 		if miss := r.Time - times.guess(newSensor); miss != 0 {
 			tag |= tagTime
-			dst = binary.AppendVarint(dst, int64(inUnits(miss, power)))
+			dst = appendVarint(dst, int64(inUnits(miss, power)))
 		}
 		times.learn(r.Time, newSensor)
 		var form byte
@@ -262,27 +263,27 @@ func SortBySensor(readings []Reading) {
 
 // appendValue appends a value in a short form that keeps every bit, and returns the tag's bits for that form.
 func appendValue(dst []byte, value float64) ([]byte, byte) {
-	bits := math.Float64bits(value)
-	if math.Float64bits(float64(float32(value))) == bits {
+	whole := math.Float64bits(value)
+	if math.Float64bits(float64(float32(value))) == whole {
 		return le.AppendUint32(dst, math.Float32bits(float32(value))), tagFloat32
 	}
 	if digits := math.RoundToEven(value * 1e7); math.Abs(digits) < 1<<48 {
 		if digits/1e7 != value {
-			return le.AppendUint64(dst, bits), tagFloat64
+			return le.AppendUint64(dst, whole), tagFloat64
 		}
 		short, places := withoutZeros(int64(digits))
-		return binary.AppendVarint(dst, short), places << placesShift
+		return appendVarint(dst, short), places << placesShift
 	}
 	for places := range byte(7) {
 		scaled := float64(value * float64(tens[places]))
 		digits := math.RoundToEven(scaled)
 		// Two roundings move it less than this, so most places need no division.
 		fits := math.Abs(scaled-digits) <= 0x1p-50*math.Abs(digits) && math.Abs(digits) < 1<<48
-		if fits && math.Float64bits(decimal(int64(digits), places)) == bits {
+		if fits && math.Float64bits(decimal(int64(digits), places)) == whole {
 			return binary.AppendVarint(dst, int64(digits)), places << placesShift
 		}
 	}
-	return le.AppendUint64(dst, bits), tagFloat64
+	return le.AppendUint64(dst, whole), tagFloat64
 }
 
 // withoutZeros takes a number's digits to seven places.
@@ -387,10 +388,40 @@ func (c *cursor) uvarint() uint64 {
 	return n
 }
 
+// varint takes no branch for each byte of a short one, since no processor can guess how many a noisy sample has.
 func (c *cursor) varint() int64 {
-	n, size := binary.Varint(c.data[c.at:])
+	rest := c.data[c.at:]
+	if len(rest) >= 8 {
+		word := le.Uint64(rest)
+		if ends := ^word & moreBits; ends != 0 {
+			c.at += bits.TrailingZeros64(ends)/8 + 1
+			word &= (ends ^ (ends - 1)) &^ moreBits
+			word = word&0x007f007f007f007f | word&0x7f007f007f007f00>>1
+			word = word&0x00003fff00003fff | word&0x3fff00003fff0000>>2
+			word = word&0x000000000fffffff | word&0x0fffffff00000000>>4
+			return int64(word>>1) ^ -int64(word&1)
+		}
+	}
+	n, size := binary.Varint(rest)
 	c.at += size
 	return n
+}
+
+// moreBits are those by which a varint's bytes say that another follows.
+const moreBits = 0x8080808080808080
+
+// appendVarint is binary.AppendVarint, made quick in the same way.
+func appendVarint(dst []byte, n int64) []byte {
+	word := uint64(n<<1) ^ uint64(n>>63)
+	if word >= 1<<56 || cap(dst)-len(dst) < 8 {
+		return binary.AppendVarint(dst, n)
+	}
+	size := (bits.Len64(word|1) + 6) / 7
+	word = word&0x000000000fffffff | word<<4&0x0fffffff00000000
+	word = word&0x00003fff00003fff | word<<2&0x3fff00003fff0000
+	word = word&0x007f007f007f007f | word<<1&0x7f007f007f007f00
+	le.PutUint64(dst[len(dst):len(dst)+8], word|moreBits&(1<<(8*size-8)-1))
+	return dst[:len(dst)+size]
 }
 
 func (c *cursor) value(tag byte) float64 {

@@ -116,11 +116,19 @@ func (s *signer) splitBySource() {
 	}
 }
 
+// sources lists those that have a voice. Most parts have none.
+func (s *signer) sources() []uint32 {
+	if all := s.w.voices[s.id]; len(all) > 0 {
+		return slices.Sorted(maps.Keys(all))
+	}
+	return nil
+}
+
 // follow adds the notices that are due, for the gateway and for each source.
 func (s *signer) follow() {
 	own := s.w.voices[s.id][0]
 	s.followOne(s.origin(0), s.periodic, own != nil && len(own.beats) > 0)
-	for _, source := range slices.Sorted(maps.Keys(s.w.voices[s.id])) {
+	for _, source := range s.sources() {
 		if v := s.w.voices[s.id][source]; source != 0 {
 			s.followOne(s.origin(source), v.kinds, len(v.beats) > 0)
 		}
@@ -205,7 +213,7 @@ func (s *signer) sign(entries []log.Entry, unbroken sample.Spans) {
 			addSign(e, s.followers(s.origin(0), e, e.Span), series.Reading{Time: e.Span.To, Gateway: s.p.gateway, Mode: series.Alive})
 		}
 	}
-	for _, source := range slices.Sorted(maps.Keys(s.w.voices[s.id])) {
+	for _, source := range s.sources() {
 		o, runs := s.origin(source), runsOf(s.w.voices[s.id][source].sampled, sample.Forever)
 		for i := range entries {
 			for _, run := range runs.Clip(entries[i].Span) {
@@ -259,7 +267,7 @@ func (s *signer) followers(o *origin, e *log.Entry, span sample.Span) sample.Kin
 
 // unsampled returns the entries for heartbeats, and for what subscriptions have sent.
 func (s *signer) unsampled() (entries []log.Entry) {
-	for _, source := range slices.Sorted(maps.Keys(s.w.voices[s.id])) {
+	for _, source := range s.sources() {
 		v := s.w.voices[s.id][source]
 		if len(v.beats) > 0 {
 			entries = s.appendUnsampled(entries, s.origin(source), 0, v.beats, !v.isSteady)

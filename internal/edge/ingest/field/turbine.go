@@ -62,12 +62,14 @@ func (t *turbine) prepare(ctx context.Context, w *Write, p *Part) (entries []log
 	if len(losses) > 0 {
 		p.addLosses(losses, t.currentClocks(), arrived)
 	}
-	var onChange, periodic, signs []sample.KindID
 	kinds, gone := p.index.cat.Models[p.entry.Model].Kinds, w.goneKinds(p)
 	if gone != nil {
 		kinds = slices.AppendSeq(slices.Clone(kinds), maps.Keys(gone))
 		slices.Sort(kinds)
 	}
+	n := len(kinds)
+	room := make([]sample.KindID, 3*n)
+	onChange, periodic, signs := room[:0:n], room[n:n:2*n], room[2*n:2*n]
 	for _, kind := range kinds {
 		switch {
 		case cat.Kinds[kind].OnChange:
