@@ -247,6 +247,7 @@ func (e *Edge) wire(ctx context.Context) {
 	e.prefixes = prefix.New(ctx, prefix.Options{Self: e.name, Mesh: e.mesh, Farm: flowFarm{e}, Tasks: e.runner})
 	e.runner.SetPrefixes(e.prefixes)
 	e.sources.SetReader(e.prefixes)
+	e.sources.Lull, e.runner.EndLull = flowFarm{e}.lull, e.sources.EndLull
 	e.notices = newNotices(ctx, e)
 	e.mesh.Handle(mesh.Unlisted, e.receiveUnlisted)
 	e.mesh.Handle(mesh.Parked, e.receiveParked)

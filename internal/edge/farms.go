@@ -25,6 +25,14 @@ func (f flowFarm) Secure(ctx context.Context, edge string, boot uint64, turbines
 	return f.keeper.Secure(ctx, edge, boot, turbines, hurry)
 }
 
+// lull is the runner's, for a group that no leading steps read.
+func (f flowFarm) lull(g sample.Group) series.Lull {
+	if f.prefixes.Reads(g) {
+		return series.Lull{}
+	}
+	return f.runner.Lull(g)
+}
+
 func (f flowFarm) Seen() uint64 { return f.sources.Seen() }
 
 func (f flowFarm) Steady() sample.Time { return sample.At(f.verdict().SteadySince) }

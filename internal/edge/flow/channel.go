@@ -23,6 +23,8 @@ type channel struct {
 	ahead   *ahead      // Nil unless it is parked.
 	readers []*reader
 	awake   []*reader // Those that are not asleep.
+	// isLulled says that its source stage may be gathering pushes (lull.go).
+	isLulled bool
 
 	// The rest is for readers that can rest. tape is nil until there has been a push for one.
 	sensors         int
@@ -44,6 +46,7 @@ type channel struct {
 type reader struct {
 	channel *channel
 	task    *task
+	group   sample.Group
 	use
 
 	unread []*series.Stretch
@@ -75,9 +78,10 @@ type use struct {
 func (c *channel) add(t *task, input int) *reader {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	r := &reader{channel: c, task: t, use: t.uses[input]}
+	r := &reader{channel: c, task: t, group: t.inputs[input], use: t.uses[input]}
 	c.readers, c.awake = append(c.readers, r), append(c.awake, r)
-	c.provideFor(t, t.inputs[input])
+	c.provideFor(t, r.group)
+	c.endLull(r.group)
 	return r
 }
 
@@ -220,6 +224,7 @@ func (c *channel) hasSleepers() bool { return len(c.awake) < len(c.readers) }
 // rouse tells a task that it can rest no longer.
 func (c *channel) rouse(r *reader) {
 	r.guard = nil
+	c.endLull(r.group)
 	r.task.isRoused.Store(true)
 	c.stir(r)
 	c.runner.schedule(r.task)

@@ -132,7 +132,9 @@ func (r *reader) wake(isBeyond bool) {
 	c := r.channel
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	c.stir(r)
+	if c.stir(r); r.guard != nil {
+		c.endLull(r.group)
+	}
 	if r.guard, r.place = nil, (place{}); isBeyond {
 		c.dropGauge(r)
 	}

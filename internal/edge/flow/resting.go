@@ -165,6 +165,7 @@ func (r *Runner) takePushes(t *task) {
 func (t *task) arm() {
 	front, slowest := t.front, slices.Min(t.front.cursors)
 	t.quietThrough = slowest
+	var dozesThrough sample.Time
 	switch {
 	case !t.isReading:
 		return
@@ -175,7 +176,9 @@ func (t *task) arm() {
 		t.quietThrough += longestDoze
 	case t.canDoze && front.isIdle():
 		front.guard.Do(func() { t.quietThrough = max(slowest, min(front.stages.QuietThrough(), slowest+longestDoze)) })
+		dozesThrough = t.quietThrough
 	}
+	t.doze(dozesThrough)
 	if t.spacing != 0 {
 		t.quietThrough = max(t.quietThrough, slowest-slowest%t.spacing+t.spacing-1)
 	}

@@ -40,6 +40,9 @@ type Farm interface {
 
 // Runner is safe for concurrent use.
 type Runner struct {
+	// EndLull must be set before Lull is first called. It must be quick.
+	EndLull func(sample.Group)
+
 	ctx  context.Context
 	self string
 	farm Farm

@@ -76,6 +76,8 @@ type task struct {
 	// The roster's mutex guards these two. vouched is how far its input was secured while it was unlisted.
 	isUnlisted, hasPlace bool
 	vouched              atomic.Int64
+	// dozesThrough is a time up to which it can give no event, whatever its input, or zero.
+	dozesThrough atomic.Int64
 
 	// isReading says that its channels list it. Only Place changes it, and holds mu for that.
 	isReading bool

@@ -198,6 +198,9 @@ func (s *Stages) Push(from string, p source.Push) {
 	chans.Signal(s.wake)
 }
 
+// Reads reports whether any of the stages has a group as its input.
+func (s *Stages) Reads(g sample.Group) bool { return s.placed.Load().readers[g] != nil }
+
 // Marker implements source.Reader.
 func (s *Stages) Marker(m source.Marker) {
 	if !m.ForPrefix {

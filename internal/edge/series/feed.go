@@ -48,6 +48,7 @@ type Feed struct {
 	confined       sample.Span
 	firstVoided    int // How many entries had been voided when it began.
 	lagging        lagging
+	lull           Lull
 	lateChanges    map[lastvalue.Origin]sample.Span
 	waiting
 	passing
@@ -75,11 +76,18 @@ func (f *Feed) Add(e *log.Entry) (behind bool) { return f.AddPart(new(*e), e.Dat
 
 // AddPart is Add for an entry that it may keep, and whose sections of the feed's kind have been found.
 func (f *Feed) AddPart(e *log.Entry, sections []byte) (behind bool) {
-	g := &f.group
 	f.confined = sample.Span{}
-	if !e.Kinds.Has(g.shape.Kind) {
+	if !e.Kinds.Has(f.group.shape.Kind) {
 		return false
 	}
+	if behind = f.addPart(e, sections); f.lull.Until != 0 && (behind || !f.keepsLull(part{e, sections})) {
+		f.lull = Lull{}
+	}
+	return behind
+}
+
+func (f *Feed) addPart(e *log.Entry, sections []byte) (behind bool) {
+	g := &f.group
 	f.noteArrival(e)
 	f.noteHeardFrom(part{e, sections})
 	carriesOn := e.Span.From == f.spanned
@@ -107,22 +115,23 @@ func (f *Feed) AddPart(e *log.Entry, sections []byte) (behind bool) {
 		f.samples.note(e.Arrived, first)
 		return first <= f.through
 	}
-	return f.addUnsteady(part{e, sections}.entry(), carriesOn, sign)
+	if e.Form == log.Batch && e.Flags&log.Void == 0 {
+		f.readUnread()
+		g.addBatch(part{e, sections})
+		endsHole := e.Before != "" || e.Span.From > f.through && !carriesOn && f.nearHole()
+		return e.Span.From < f.through || endsHole
+	}
+	return f.addUnsteady(part{e, sections}.entry(), sign)
 }
 
-// addUnsteady is told whether an entry starts where the last batch or sign of life ended, and whether it is such a sign.
-func (f *Feed) addUnsteady(e *log.Entry, carriesOn, sign bool) (behind bool) {
+// addUnsteady takes a void or a field entry, and is told whether that is a sign of life.
+func (f *Feed) addUnsteady(e *log.Entry, sign bool) (behind bool) {
 	g := &f.group
 	f.readUnread()
 	if e.Flags&log.Void != 0 {
 		g.add(e)
 		f.holed = f.through // It may have left one.
 		return true
-	}
-	if e.Form == log.Batch {
-		g.add(e)
-		endsHole := e.Before != "" || f.nearHole() && e.Span.From > f.through && !carriesOn
-		return e.Span.From < f.through || endsHole
 	}
 
 	defer f.noteUnpacked(len(e.Data))
@@ -248,7 +257,7 @@ func (f *Feed) byClock(now sample.Time) sample.Time {
 // give moves the frontier, with or without that of hearings.
 func (f *Feed) give(to, now sample.Time, isHeard bool) Stretch {
 	stretch := f.read(sample.Span{From: f.through, To: to}, isHeard)
-	f.through = to
+	f.through, f.lull = to, Lull{}
 	if n := len(stretch.Holes); n > 0 {
 		f.holed = stretch.Holes[n-1].Span.To
 	}

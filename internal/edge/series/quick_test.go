@@ -14,6 +14,7 @@ func TestMain(m *testing.M) {
 		"TestAFeedKeepsWhatIsUnsure",
 		"TestAFeedThatSkipsOldEntriesGivesTheSame",
 		"TestALookUnpacksALargeBacklogInParts",
+		"TestALullHidesNoValueBeyondItsRange",
 		"TestAReadFarBehindItsArrivalsGoesThroughOnlyItsOwn",
 		"TestAStillGroupGivesWhatItsSensorsWould",
 		"TestAWaveformWithOneTimeIsKeptOnce",

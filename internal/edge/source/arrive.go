@@ -84,7 +84,7 @@ func (l *lane) arrive(now time.Time, e *log.Entry) {
 		if isWatched {
 			c.watchJump(news, at)
 		}
-		if c.isAwaited() {
+		if c.isAwaited(at) {
 			c.advance(at, false)
 		}
 	}
@@ -119,13 +119,17 @@ func (l *lane) share(of, e, news *log.Entry) {
 	if len(l.fed) == 0 {
 		return
 	}
+	var last *channel // That of the section before, while all its sections lie side by side. Those are not copied.
+	end := 0
 	for kind, section := range of.Sections() {
+		end += len(section)
 		switch c := l.channel(kind); {
 		case c == nil || c.feed == nil || news != e && c.intake(e, news) != of:
-		case c.data == nil:
-			c.data = slices.Clip(section)
+			last = nil
+		case c.data == nil || c == last:
+			c.data, last = of.Data[end-len(section)-len(c.data):end:end], c
 		default:
-			c.data = append(c.data, section...)
+			c.data, last = append(c.data, section...), nil
 		}
 	}
 }

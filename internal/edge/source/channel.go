@@ -101,9 +101,11 @@ func (c *channel) needsFeed(now sample.Time) bool {
 	return len(c.readers) > 0 || c.wanted.Meets(recent)
 }
 
-// isAwaited reports whether anybody waits for the channel's next stretch. One that only goes to the
-// recorder is otherwise moved on once a second, since a long stretch costs little more than a short one.
-func (c *channel) isAwaited() bool { return len(c.readers) > 0 || len(c.marks) > 0 || c.moved != nil }
+// isAwaited reports whether anybody waits for the channel's next stretch. One that is lulled, or only
+// goes to the recorder, is otherwise moved on once a second, since a long stretch costs little more than a short one.
+func (c *channel) isAwaited(now sample.Time) bool {
+	return len(c.readers) > 0 && !c.feed.IsLulled(now) || len(c.marks) > 0 || c.moved != nil
+}
 
 // hurry moves a channel on now, if somebody asks for more than it has brought.
 func (c *channel) hurry(through sample.Time) {
@@ -134,7 +136,7 @@ func (l *lane) beat(now time.Time, hasTurn bool, farm presence.Verdict, unread m
 			continue
 		}
 		c.waitForUnread(unread)
-		if !hasTurn && !c.isAwaited() {
+		if !hasTurn && (!c.isAwaited(at) || c.onlyTrails()) {
 			continue
 		}
 		// A source that had stopped before the disturbance is not finding its way.

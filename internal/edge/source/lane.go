@@ -145,6 +145,9 @@ func (l *lane) setTable(table *route.Table) {
 				c = l.newChannel(g, placed.Tenure)
 				l.waits.unread.Forget(kind)
 			}
+			if c.feed != nil {
+				c.feed.EndLull()
+			}
 			c.readers, byKind[kind] = table.Readers[g], c
 		}
 	}

@@ -139,6 +139,11 @@ func (l *lane) flush() {
 			for n := range to.pushes {
 				l.reader.Push(to.edge, to.pushes[n])
 			}
+			for n := range to.pushes {
+				if c := l.channel(to.pushes[n].Group.Kind); c != nil {
+					c.beginLull()
+				}
+			}
 		default:
 			l.Mesh.Send(to.edge, mesh.SourcePush, mesh.Now, to.append)
 		}

@@ -47,6 +47,8 @@ type Options struct {
 	Gaps func(sample.Group) []records.Gap
 	// LoggedThrough, if set, gives the time up to which those connections have passed on all that they heard.
 	LoggedThrough func() sample.Time
+	// Lull, if set, says what this edge's readers of a group can do without, until they call EndLull. It must be quick.
+	Lull func(sample.Group) series.Lull
 }
 
 // host is what an edge's lanes share.
@@ -66,7 +68,8 @@ type Stages struct {
 	listed, owing chan struct{}
 
 	unsealed atomic.Pointer[[]unsealed]
-	received *chans.Inbox[[]byte] // Other edges' markers.
+	received *chans.Inbox[[]byte]       // Other edges' markers.
+	roused   *chans.Inbox[sample.Group] // Those whose lulls have ended.
 
 	fetch *mesh.Method[fetchRequest, series.Stretch]
 	pull  *mesh.Method[pullRequest, pullReply]
@@ -96,7 +99,7 @@ func New(opts Options) *Stages {
 	s := &Stages{
 		host:     &host{Options: opts, recorder: recorder.New(opts.Self), feedsDue: signal(), pastDue: signal(), reportDue: signal()},
 		reported: make(chan struct{}), listed: signal(),
-		owing: signal(), received: chans.NewInbox[[]byte](MostWaiting),
+		owing: signal(), received: chans.NewInbox[[]byte](MostWaiting), roused: chans.NewInbox[sample.Group](MostWaiting),
 	}
 	s.lanes.Store(new([]*lane))
 	s.Mesh.Handle(mesh.SourcePush, s.receivePush)
@@ -133,7 +136,7 @@ func (s *Stages) Run(ctx context.Context) {
 	var work sync.WaitGroup
 	defer work.Wait()
 	for _, run := range []func(context.Context){
-		s.runFeeds, s.runRecording, s.runReports, s.runListed, s.runCarries, s.runRedating, s.runOwing, s.runReceiving, s.runStragglers,
+		s.runFeeds, s.runRecording, s.runReports, s.runListed, s.runCarries, s.runRedating, s.runOwing, s.runReceiving, s.runStragglers, s.runLulls,
 	} {
 		work.Go(func() { run(ctx) })
 	}

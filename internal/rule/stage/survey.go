@@ -29,7 +29,7 @@ func (s *Survey) Take(runs []byte, to sample.Time) Range {
 	var frame sample.Frame
 	for len(runs) > 0 {
 		if n, isFrame := frame.Parse(runs); isFrame && frame.Sensors <= len(s.heard) {
-			part, allKnown := rangeOf(&sample.Run{Sensors: 1, Count: frame.Count, Wide: frame.Wide, Values: frame.Values})
+			part, allKnown := rangeOf(new(valuesOf(&frame)))
 			values, isEven, runs = values.Hull(part), s.hearFrame(&frame) && allKnown && isEven, runs[n:]
 			continue
 		}
@@ -84,6 +84,30 @@ func (s *Survey) hearFrame(frame *sample.Frame) bool {
 	return pause < plan.Stale
 }
 
+// RangeOf returns that of the known values in some encoded runs.
+func RangeOf(runs []byte) Range {
+	values := NoValues()
+	for len(runs) > 0 {
+		var frame sample.Frame
+		var run sample.Run
+		size, isFrame := frame.Parse(runs)
+		var err error
+		if isFrame {
+			run = valuesOf(&frame)
+		} else if size, err = run.Parse(runs); err != nil {
+			return AllValues()
+		}
+		part, _ := rangeOf(&run)
+		values, runs = values.Hull(part), runs[size:]
+	}
+	return values
+}
+
+// valuesOf returns a run that has all of a frame's values, and nothing else of it.
+func valuesOf(frame *sample.Frame) sample.Run {
+	return sample.Run{Sensors: 1, Count: frame.Count, Wide: frame.Wide, Values: frame.Values}
+}
+
 func rangeOf(run *sample.Run) (values Range, allKnown bool) {
 	if !run.Wide && run.Quality == nil {
 		if values = narrowRange(run.Values); known(finite(values.Low)) && known(finite(values.High)) {
@@ -107,6 +131,12 @@ func rangeOf(run *sample.Run) (values Range, allKnown bool) {
 func narrowRange(data []byte) Range {
 	ordered := func(bits int32) int32 { return bits ^ bits>>31&math.MaxInt32 }
 	low, high := int32(math.MaxInt32), int32(math.MinInt32)
+	for ; len(data) >= 16; data = data[16:] {
+		four := (*[16]byte)(data)
+		a, b := ordered(int32(binary.LittleEndian.Uint32(four[:]))), ordered(int32(binary.LittleEndian.Uint32(four[4:])))
+		c, d := ordered(int32(binary.LittleEndian.Uint32(four[8:]))), ordered(int32(binary.LittleEndian.Uint32(four[12:])))
+		low, high = min(low, min(a, b), min(c, d)), max(high, max(a, b), max(c, d))
+	}
 	for ; len(data) >= 4; data = data[4:] {
 		v := ordered(int32(binary.LittleEndian.Uint32(data)))
 		low, high = min(low, v), max(high, v)
