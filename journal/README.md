@@ -8,7 +8,7 @@ One file for each design decision: the problem, what was tried, the figures, and
 | Entry | Question |
 |---|---|
 | [sample-log](sample-log.md), [writing-once](writing-once.md) | How can an acknowledgement mean two disks, at this rate? |
-| [source-cost](source-cost.md) | What do source stages cost, and what has been taken off that? |
+| [source-cost](source-cost.md), [lulls](lulls.md) | What do source stages cost, and what has been taken off that? |
 | [late-input](late-input.md) | How do alerts end up right when input comes late? |
 | [dating](dating.md) | How are samples dated when a field gateway's clock is wrong? |
 | [declared-order](declared-order.md) | How is a step back dated at once, if a site declares its gateway's order? |
