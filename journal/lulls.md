@@ -44,6 +44,9 @@ The same builds, with 0.6 of their own processor time for 25 s:
 Frontiers took 14%, pulls 13%, collection 10%, tasks 10% and fetches 8%. A channel that is tested for silence can't wait for what is unread, so it unpacks each late entry for the general path.
 Alerts that needed a review came 33 s late with the first build, and 58 s with the last.
 
+The last two runs also seemed to miss alerts. Their story ended 20 s after the starving, with reviews still at work, and a run ends once it has as many alerts as its story is sure of, whichever rules raised them.
+With 55 s more, and the day's later work on backlogs, none was missed. That run took 0.51, dropped no edge, caught up in 8.6 s, and had alerts up to 32 s late.
+
 ## Still switches
 
 A group of switches has no chain, so each step of its frontier judged every sensor anew, three times: for the frontier, the samples and the hearings. It takes a step at each sign of life and each beat, twenty a second.
