@@ -11,6 +11,18 @@ import (
 	"github.com/windsnap/windsnap/internal/sample"
 )
 
+func (f *farm) currentLull(sample.Group) series.Lull {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	return f.lull
+}
+
+func (f *farm) countPushes() int {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	return len(f.pushes)
+}
+
 // sendNext has the gateway send one more sample, and returns how far the channel then trails that.
 func (f *farm) sendNext(value float32) sample.Time {
 	time.Sleep(time.Duration(edgetest.Period))
@@ -25,20 +37,20 @@ func (f *farm) sendNext(value float32) sample.Time {
 func TestALulledChannelGathersOnlyWhatItsReadersCanDoWithout(t *testing.T) {
 	story(t, func(f *farm) {
 		stages := f.stages["a"]
-		stages.Lull = func(sample.Group) series.Lull {
-			return series.Lull{Until: sample.Forever, Values: stage.Range{Low: 10, High: 30}}
-		}
+		f.mu.Lock()
+		f.lull = series.Lull{Until: sample.Forever, Values: stage.Range{Low: 10, High: 30}}
+		f.mu.Unlock()
 		f.stream(0, 5)
 		f.runUntil(6)
 		f.send(5, 6)
 		f.sendNext(20)
-		before := len(f.pushes)
+		before := f.countPushes()
 		for range 10 * second / edgetest.Period {
 			if lag := f.sendNext(20); lag > second {
 				t.Fatalf("it trails by %v", time.Duration(lag))
 			}
 		}
-		if pushes := len(f.pushes) - before; pushes > 11 {
+		if pushes := f.countPushes() - before; pushes > 11 {
 			t.Errorf("ten seconds took %d pushes", pushes)
 		}
 		for range second / edgetest.Period {

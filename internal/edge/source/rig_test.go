@@ -41,6 +41,7 @@ type farm struct {
 	unled atomic.Bool // The ledger has no leader.
 
 	mu     sync.Mutex
+	lull   series.Lull // What its task can do without.
 	pushes []series.Stretch
 	groups []sample.Group // Of each push so far.
 	marks  []seenMark
@@ -75,7 +76,7 @@ func story(t *testing.T, play func(f *farm)) {
 func (f *farm) open(edge string, disk *vfs.MemFS) {
 	m := edgetest.NewMachine(f.t, f.world, edge, disk)
 	stages := source.New(source.Options{
-		Self: edge, Mesh: m.Mesh, Keeper: m.Keeper, Presence: m.Presence, Ledger: f, Unlisted: func([]state.Late) {},
+		Self: edge, Mesh: m.Mesh, Keeper: m.Keeper, Presence: m.Presence, Ledger: f, Unlisted: func([]state.Late) {}, Lull: f.currentLull,
 		Backlogs: mesh.NewBacklogs(m.Mesh, func(context.Context) {}),
 	})
 	stages.SetReader(f)
