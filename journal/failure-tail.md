@@ -75,3 +75,59 @@ With none, dating would change nothing. `TestDatingChangesNothingWithoutEvidence
 A turbine that has ever had an offset gets none of these short cuts, since a repeat may then be from before a step.
 
 Looks are still the largest cost after a harsh starving ([the-cliff](the-cliff.md)). That was not traced.
+
+## The second pass
+
+### Method
+
+A short story on real processes: 36 turbines, five edges and the whole farm's storm, on eight quiet cores of an AMD EPYC virtual machine. Every 18 s an edge fails for 6 s: one is cut off, the leader is frozen, one is killed, and the leader is cut off.
+It has 130 lone pictures, so its p99 is the second slowest. Each survivor gets nearly twice the share that it would at full size. Log lines gave each pull, entry, late span, wait and seal. Each row is one run of seed 21, and none was checked.
+
+| Each row adds | p99 | Slowest | Slowest `held` | Reports of doubts | Looks |
+|---|--:|--:|--:|--:|--:|
+| Nothing | 2.76 s | 11.9 s | 16.8 s | 3,359 | 2 |
+| First copies only, shorter late spans, and pieces that wait for a gateway that is catching up | 2.09 | 5.1 | 4.2 | 267 | 0 |
+| Seals and feeds of a window's end are live work | A picture had waited 30 s when the run was stopped | | | 697 | 11 |
+| Resends are found after a takeover, no carry 30 s back, and a storm's late spans are bulk | 2.06 | 2.1 | 3.8 | 247 | 0 |
+| The ledger ignores a dropped edge's doubts, and field samples have a stand-in. Disks were in memory | 2.71 | 5.4 | 1.5 | 391 | 11 |
+
+The two runs with looks each met a race, which the traces explain below. Changes within a row were not run apart.
+
+### Causes
+
+**The wrong guess** was that the longest tail came from interleaved copies. Those cost 5 to 17 s. The tail of 30 s and more came from **the returning edge's own doubts.**
+An edge that hears nobody takes on every lane. The first late message that it reads starts a watch with no past, which puts a clock in doubt for an hour back. Nobody else owns that wait, so it lasts until a look has been called for it as left over.
+Two earlier patches had the edge forget such doubts, and both depended on its knowing its standing.
+
+| When it reports | Now |
+|---|---|
+| Before it has heard that it was dropped | The ledger knows, and ignores all but its moves (`state/late.go`) |
+| Once it is live again, for the second in which it still places work by itself | It says nothing of a lane whose primary has stayed (`source/undated.go`). The last row's 5.4 s was this, and so were the 11 looks of the run with twins |
+
+| Other causes | Change |
+|---|---|
+| Resends and old copies broke the watches' runs and the feeds' steady chains | Both get only first copies (`source/resends.go`). Two streams that are each in order have first copies that are too. The log keeps everything |
+| A late entry that there was no time to sift listed 8 s before it | A sensor's pace goes only by earlier steps, so it is 3.5 s, or one step within a steady chain (`series/reach.go`) |
+| A cut-off edge's carry, made 30 s back, was joined to its turbine's other strays. So 30 s of every kind was reviewed and checked | Strays stay apart as other late spans do, and such a carry is made 2 s back |
+| A backlog's piece was told as a gap. Its seams then took a second or a round trip each | Pieces wait while a source that is under 10 s behind is being heard |
+| A new primary's pulls queued behind its feeds' starts, and each read all the logs | It sends a window's end from one read of its own, as a standby does for batches. Two such pictures took 1.0 and 1.1 s, after 2.0 and 2.1 s in the second row |
+
+| Also weighed | Why not |
+|---|---|
+| A watch for each taker | A step back often comes with a reconnection, so the first message of a new stream needs its values checked anyway |
+| Don't log resends, as for twins | A resend counts as a hearing |
+| A third disk while the standby is late | It would unblock a line gateway after 0.25 s, for 0.6. But the standby could then no longer vouch for all entries, and the primary's failures set the p99 |
+
+**What failed.** A move's copy repeats its original, which is then voided. The first build took it for a resend, and lost samples in `TestARecordIsInDoubtWhileANodeThatSteppedBackIsAway`.
+
+### Where the rest goes
+
+**The goal of 0.8 s is still missed.**
+
+| Picture | Takes | Why |
+|---|---|---|
+| Its window ends as its field lane's primary or standby fails | 1.0 to 1.5 s | 0.55 to 0.7 s until the edge is dropped. A line gateway sends nothing meanwhile, since it awaits an answer. Its next message takes 0.05 to 0.4 s, and the crossing 0.3 s |
+| The same, with a switch or a seal, or on a new primary that is full | 2 to 3 s | Each takeover lists its last second as late, so switches are carried and checked, and steps sealed again. Live turns waited up to 0.6 s behind feeds' starts and catch-ups |
+| It has a switch, and ends just after an edge's return | Up to 3.3 s | That edge lists its old copies as strays. The carry that follows queues behind reviews |
+
+The next step would be for a copy to say that its primary had it on time, so that a takeover lists nothing.

@@ -11,7 +11,7 @@ An edge has three parts in that: it is the primary of a tenth of the turbines, t
 |---|---|
 | Place work without an edge once it is two beats late | Not built. It is an eviction in all but name, and a second primary would write carries and offsets |
 | The standby runs feeds for all open windows | Not built. It costs processor time all day, and the last batches reach a standby only through the primary |
-| **When an end is 0.15 s late, the other holder records it from its log** | Chosen. It asks the takers for batches that the primary has not answered, and gives them to a second disk. The piece goes as a copy, and the usual one follows. Only batches show that nothing is missing, so field protocols gain nothing |
+| **When an end is 0.15 s late, the other holder records it from its log** | Chosen. It asks the takers for batches that the primary has not answered, and gives them to a second disk. The piece goes as a copy, and the usual one follows. Only batches show that nothing is missing. Field samples [came later](failure-tail.md#causes) |
 | The standby seals too | Not built. In two traced runs, one slow picture each waited for a seal |
 | Every lone end goes to two machines of headquarters (HQ) | `link_copies = "always"` does that, and stays off. Its one full-size run with figures fell 57 s behind, probably by the fault below |
 | A write that needs no leader at HQ | Not built. Its election takes 0.5 s, and the copies arrive after 0.7 s |

@@ -1,9 +1,9 @@
 package source
 
 import (
-	"context"
 	"sync"
 
+	"github.com/windsnap/windsnap/internal/edge/series"
 	"github.com/windsnap/windsnap/internal/sample"
 	"github.com/windsnap/windsnap/internal/snapshot/records"
 )
@@ -32,12 +32,12 @@ func (c *channel) endsOf(runs []byte) []ends {
 
 // neighbourNotes says where sensors have their next samples beyond a span, if their steps within it suggest one more inside.
 // Headquarters would take that for lost. It is rare, so the logs are read only then.
-func (c *channel) neighbourNotes(ctx context.Context, span sample.Span, runs []byte) (notes []records.Gap) {
+func (c *channel) neighbourNotes(span sample.Span, runs []byte, read func(sample.Span) series.Stretch) (notes []records.Gap) {
 	if c.shape.OnChange || !sample.HasUnnumbered(runs) {
 		return nil
 	}
 	beyond := func(near sample.Span) func() []ends {
-		return sync.OnceValue(func() []ends { return c.endsOf(c.read(ctx, near, false).Runs) })
+		return sync.OnceValue(func() []ends { return c.endsOf(read(near).Runs) })
 	}
 	before := beyond(sample.Span{From: span.From - c.shape.Period, To: span.From})
 	after := beyond(sample.Span{From: span.To, To: span.To + c.shape.Period})

@@ -6,6 +6,7 @@ import (
 
 	"github.com/windsnap/windsnap/internal/edge/recorder"
 	"github.com/windsnap/windsnap/internal/edge/sched"
+	"github.com/windsnap/windsnap/internal/edge/series"
 	"github.com/windsnap/windsnap/internal/edge/state"
 	"github.com/windsnap/windsnap/internal/rule/plan"
 	"github.com/windsnap/windsnap/internal/sample"
@@ -134,7 +135,8 @@ func (s *Stages) answerPull(ctx context.Context, request pullRequest) (pullReply
 	if piece.HasGaps() {
 		causes = []cause{c.undatedIn(ctx, &piece), c.leaptIn(ctx, &piece), c.takenApart(ctx, &piece), c.brokenOff()}
 	}
-	piece.Gaps = append(piece.Gaps, c.neighbourNotes(ctx, piece.Span, taken.Runs)...)
+	read := func(near sample.Span) series.Stretch { return c.read(ctx, near, false) }
+	piece.Gaps = append(piece.Gaps, c.neighbourNotes(piece.Span, taken.Runs, read)...)
 	encode := func() { piece.Data = codec.Encode(taken.Runs) }
 	switch {
 	case len(taken.Runs) > smallPiece:

@@ -6,6 +6,7 @@ import (
 
 	"github.com/windsnap/windsnap/internal/edge/edgetest"
 	"github.com/windsnap/windsnap/internal/edge/log"
+	"github.com/windsnap/windsnap/internal/edge/route"
 	"github.com/windsnap/windsnap/internal/edge/series"
 	"github.com/windsnap/windsnap/internal/edge/state"
 	"github.com/windsnap/windsnap/internal/sample"
@@ -49,5 +50,35 @@ func TestCopiesFromTwoEdgesAreNoDoubtAndOnlyTheirNewsIsLate(t *testing.T) {
 			t.Errorf("the ledger lists %v as late, from %v", late, f.t0)
 		}
 		f.wantSamples(f.fetch(f.span(30, 48)).Runs, f.span(30, 48))
+	})
+}
+
+// It goes on placing work by itself for a moment, and its log can't show that an old message is a resend.
+func TestAnEdgeThatHasJustReturnedPutsNoOthersLaneInDoubt(t *testing.T) {
+	story(t, func(f *farm) {
+		f.Evict("c")
+		f.route(edges...)
+		for s := range sample.Time(43) {
+			if f.runUntil(s + 1); s == 40 {
+				var change *state.ViewChange
+				var byItself *route.Table
+				back := edgetest.Live("c")
+				back.Since = sample.Now()
+				f.Read(func(farm *state.State) { change = edgetest.NextView(farm, "c", back) })
+				f.Apply(state.Command{View: change})
+				f.route("a", "b")
+				f.Read(func(farm *state.State) { byItself = route.New(farm, "c", back.Boot, map[string]uint64{"c": back.Boot}) })
+				f.stages["c"].SetTable(byItself)
+				f.machines["c"].Keeper.SetTable(byItself)
+				time.Sleep(500 * time.Millisecond)
+				f.sendLively("c", 34, 35)
+			}
+			f.sendLively("b", s, s+1)
+		}
+		f.Read(func(farm *state.State) {
+			if len(farm.Undated) > 0 {
+				t.Errorf("the ledger has the doubts %+v", farm.Undated)
+			}
+		})
 	})
 }

@@ -2,17 +2,22 @@ package source
 
 import (
 	"context"
+	"maps"
 	"slices"
 
+	"github.com/windsnap/windsnap/internal/edge/dating"
 	"github.com/windsnap/windsnap/internal/edge/log"
 	"github.com/windsnap/windsnap/internal/edge/route"
+	"github.com/windsnap/windsnap/internal/edge/series"
+	"github.com/windsnap/windsnap/internal/edge/state"
 	"github.com/windsnap/windsnap/internal/sample"
 	"github.com/windsnap/windsnap/internal/snapshot/codec"
 	"github.com/windsnap/windsnap/internal/snapshot/records"
 )
 
 // When a window's end is late, the lane's standby sends it down a passing channel of its own, between markers.
-// It does so only where batches fill the span. Those say themselves that nothing is missing, so any edge records the same.
+// It does so only where batches fill the span, or field samples that came on time and with no break. Any edge records the same of those.
+// A new primary does the same, since that takes one read of its own log, and its feeds and repairs take many of all.
 
 // endLate is how long an end takes at most if nothing has failed: a gateway's batch, and two disks' syncs.
 const endLate = 150 * sample.Millisecond
@@ -66,16 +71,13 @@ func (s *Stages) answerStandIn(ctx context.Context, request standInRequest) (rep
 	}
 	had := s.Keeper.Local(query).Entries
 	if slices.ContainsFunc(had, func(e log.Entry) bool { return e.Form != log.Batch }) {
-		return nil, nil
-	}
-	if lacking := unbatched(had, query.Kinds, span); !lacking.Empty() && request.IsPrimaryLate {
-		s.rescuer.Rescue(ctx, log.Query{Turbine: query.Turbine, Kinds: query.Kinds, Span: lacking})
-		had = s.Keeper.Local(query).Entries
-	}
-	for _, c := range channels {
-		if reply, isWhole := c.recordWhole(had, span); isWhole {
-			replies = append(replies, reply)
+		replies = s.recordFieldEnds(channels, had, span)
+	} else {
+		if lacking := unbatched(had, query.Kinds, span); !lacking.Empty() && request.IsPrimaryLate {
+			s.rescuer.Rescue(ctx, log.Query{Turbine: query.Turbine, Kinds: query.Kinds, Span: lacking})
+			had = s.Keeper.Local(query).Entries
 		}
+		replies = recordBatchEnds(channels, had, span)
 	}
 	if len(replies) == 0 {
 		return nil, nil
@@ -123,22 +125,67 @@ func unbatched(entries []log.Entry, kinds sample.Kinds, span sample.Span) (lacki
 	return lacking
 }
 
-// recordWhole sends a span through the recorder, unless there is anything to explain of it. That is the primary's job.
-func (c *channel) recordWhole(entries []log.Entry, span sample.Span) (_ pullReply, isWhole bool) {
-	if !unbatched(entries, sample.KindsOf(c.group.Kind), span).Empty() {
-		return pullReply{}, false
+func recordBatchEnds(channels []*channel, had []log.Entry, span sample.Span) (replies []pullReply) {
+	for _, c := range channels {
+		if unbatched(had, sample.KindsOf(c.group.Kind), span).Empty() {
+			stretch := c.rates.Read(had, c.shape, span, false)
+			replies = c.appendWhole(replies, &stretch, span, nil)
+		}
 	}
-	stretch := c.rates.Read(entries, c.shape, span, false)
-	p := c.partOf(&stretch, span)
-	if len(stretch.Holes)+len(p.gaps) > 0 || len(p.runs) == 0 {
-		return pullReply{}, false
+	return replies
+}
+
+// recordFieldEnds gives nothing until the gateway has gone beyond the span, nor if anything bears on its clock.
+func (s *Stages) recordFieldEnds(channels []*channel, had []log.Entry, span sample.Span) (replies []pullReply) {
+	isOdd := func(e log.Entry) bool {
+		return e.Form != log.Field || e.Flags != 0 || e.Timing != "" || !dating.OnTime(e.Arrived-e.Span.From, 0) || !dating.OnTime(e.Arrived-e.Span.To, 0)
+	}
+	hasEnd := slices.ContainsFunc(had, func(e log.Entry) bool { return e.Span.To >= span.To })
+	if !hasEnd || slices.ContainsFunc(had, isOdd) || channels[0].hasDoubtfulClock() {
+		return nil
+	}
+	var kinds []sample.KindID
+	for _, c := range channels {
+		kinds = append(kinds, c.group.Kind)
+	}
+	entries, now := byKind(had, sample.KindsOf(kinds...)), sample.Now()
+	for _, c := range channels {
+		own := entries[c.group.Kind]
+		if stretch, _ := series.NewFeed(c.shape, own, span.From).Take(now, false); stretch.Span.To >= span.To && c.pastThrough < c.around(span).From {
+			replies = c.appendWhole(replies, &stretch, span, own)
+		}
+	}
+	return replies
+}
+
+// hasDoubtfulClock reports whether a lane's turbine has had an offset, or has a wait for its dates.
+func (l *lane) hasDoubtfulClock() (has bool) {
+	l.Ledger.Read(func(farm *state.State) {
+		has = len(farm.Clocks[l.turbine]) > 0 || slices.ContainsFunc(farm.Undated, func(u state.Undated) bool { return u.Group.Turbine == l.turbine })
+	})
+	l.lock()
+	defer l.unlock()
+	return has || slices.ContainsFunc(slices.Collect(maps.Values(l.waits.unreported)), func(w unreportedWait) bool { return w.Until != 0 })
+}
+
+// appendWhole sends a span through the recorder, unless there is anything to explain of it. That is the primary's job.
+// It takes the entries of field samples too.
+func (c *channel) appendWhole(replies []pullReply, stretch *series.Stretch, span sample.Span, field []log.Entry) []pullReply {
+	p := c.partOf(stretch, span)
+	piece := records.Piece{Group: c.group, Span: span, Gaps: p.gaps}
+	if plain, _ := piece.WithoutTimed(); len(stretch.Holes)+len(plain.Gaps) > 0 || len(p.runs) == 0 && field == nil {
+		return replies
 	}
 	c.lock()
 	c.record(c.open(span.From), p, 0, true)
 	taken, _ := c.recorder.Take(c.group, span, 0)
 	c.unlock()
 	if taken == nil {
-		return pullReply{}, false
+		return replies
 	}
-	return pullReply{Piece: records.Piece{Group: c.group, Span: span, Data: codec.Encode(taken.Runs)}, Mark: taken.Mark}, true
+	read := func(near sample.Span) series.Stretch { return c.rates.Read(field, c.shape, near, false) }
+	if piece.Gaps = append(taken.Gaps, c.neighbourNotes(span, taken.Runs, read)...); len(taken.Runs) > 0 {
+		piece.Data = codec.Encode(taken.Runs)
+	}
+	return append(replies, pullReply{Piece: piece, Mark: taken.Mark})
 }

@@ -240,7 +240,13 @@ func (s *Stages) undated() (list []state.Undated) {
 			if w.Until == 0 && len(l.suspects)+len(l.plainlyLate) > 0 && w.report > s.reports.Load() {
 				continue // The report has missed what came late since it began, which may be the end of a move.
 			}
-			list = append(list, undatedOf(hole.Group, w.Wait))
+			kinds := w.Kinds
+			if hole.Group.Kind != unreadKinds {
+				kinds = sample.KindsOf(hole.Group.Kind)
+			}
+			if !w.isDoubt() || !l.isAnothers(kinds) {
+				list = append(list, undatedOf(hole.Group, w.Wait))
+			}
 		}
 	}
 	slices.SortFunc(list, func(a, b state.Undated) int {
@@ -266,6 +272,20 @@ func waitOf(u *state.Undated) series.Wait {
 // wasDropped takes the edge's latest standing, which may be ahead of the lane's routing.
 func (l *lane) wasDropped(member state.Member) bool {
 	return l.waits.isDropped || l.table.Member.Role == state.Live && member != l.table.Member
+}
+
+// isAnothers reports whether this edge has just returned, and some kinds are in the lanes of edges that have stayed.
+// It places work by itself for a moment more, but those have watched the sources all along.
+func (l *lane) isAnothers(kinds sample.Kinds) bool {
+	returned, isOthers := l.table.Member.Since, false
+	for _, placed := range l.table.Lanes[l.turbine] {
+		if placed.Kinds.Meets(kinds) {
+			if isOthers = placed.Rightful != l.Self && l.table.View.Edges[placed.Rightful].Since < returned; !isOthers {
+				break
+			}
+		}
+	}
+	return isOthers && sample.Now()-returned < longestHoldUp
 }
 
 // forgetDoubts is for an edge that the farm has dropped. What it saw while cut off is no fault of its sources', whose new primaries watch them.

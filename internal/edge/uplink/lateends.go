@@ -45,10 +45,10 @@ func (s *scheduler) endings(pulls []*pull) (list []ending) {
 	return list
 }
 
-// isOwed reports whether nothing of a span has been sent, and no late samples bear on it.
+// isOwed reports whether nothing of a span has been sent.
 func (s *scheduler) isOwed(g sample.Group, span sample.Span) bool {
 	sh := s.group(g)
-	return !sh.filled.Meets(span) && !sh.saved.Meets(span) && s.editionOf(g, span) == 0
+	return !sh.filled.Meets(span) && !sh.saved.Meets(span)
 }
 
 // watchEndings needs s.mu held.
@@ -98,10 +98,15 @@ func (s *session) sendEnds(like *pull, pieces []records.Piece, marks []records.M
 	defer s.mu.Unlock()
 	var up records.Up
 	for i, piece := range pieces {
-		if s.scheduler.isOwed(piece.Group, piece.Span) {
-			piece, _ = piece.WithoutRate() // Its samples have numbers.
-			up.Pieces, up.Marks = append(up.Pieces, piece), append(up.Marks, marks[i])
+		// A late batch may take another's place. Field samples that are whole and on time can only be resent, and each takeover lists those as late.
+		_, isField := piece.WithoutTimed()
+		if !s.scheduler.isOwed(piece.Group, piece.Span) || !isField && len(piece.Data) > 0 && s.scheduler.editionOf(piece.Group, piece.Span) != 0 {
+			continue
 		}
+		if !isField {
+			piece, _ = piece.WithoutRate() // Its samples have numbers.
+		}
+		up.Pieces, up.Marks = append(up.Pieces, piece), append(up.Marks, marks[i])
 	}
 	if len(up.Pieces) == 0 {
 		return nil
