@@ -60,6 +60,7 @@ func (e *Edge) arrived(entry *log.Entry) {
 		return
 	}
 	e.sources.Arrived(entry)
+	e.runner.Glimpse(entry)
 }
 
 // explainedGaps returns the times in which a group's silence has words of its own.

@@ -52,6 +52,8 @@ type pass struct {
 type rider struct {
 	*pass
 	id channelID
+	// guarded is its task, if a range of this input's values can show that to be calm.
+	guarded *task
 	// It takes the legs whose numbers are above after. Those above joined were begun during its ride.
 	after, joined uint64
 	left          sample.Span // What it expects to ask for.
@@ -118,6 +120,9 @@ func (r *Runner) join(t *task, span sample.Span) *ride {
 		}
 		p := all.byChannel[id]
 		own.riders[i] = &rider{pass: p, id: id, after: t.staleLegs, joined: all.begun.Load(), left: span}
+		if t.calm != nil && t.uses[i].tests {
+			own.riders[i].guarded = t
+		}
 		p.riders = append(p.riders, own.riders[i])
 	}
 	return own

@@ -2,6 +2,7 @@ package flow
 
 import (
 	"context"
+	"sync/atomic"
 	"time"
 
 	"github.com/windsnap/windsnap/internal/edge/sched"
@@ -24,6 +25,8 @@ const (
 // urgency is what says whether a task's work on the past goes first. Its task's mutex guards it.
 type urgency struct {
 	suspectUntil sample.Time
+	// isGlimpsed says that Glimpse has seen such a sign. That needs no mutex.
+	isGlimpsed atomic.Bool
 	// Until ruleAlertedUntil it has half of that head start, since its rule has lately alerted on some turbine.
 	ruleAlertedUntil sample.Time
 	// hurry gives its head start to a catch-up's step that has none. It is nil at other times.
@@ -55,7 +58,12 @@ func (t *task) catchUpDue(front *run, asked sample.Time) context.Context {
 	return ctx
 }
 
-func (t *task) isSuspect() bool { return sample.Now() < t.suspectUntil }
+func (t *task) isSuspect() bool {
+	if t.isGlimpsed.Swap(false) {
+		t.suspectUntil = sample.Now() + suspectFor
+	}
+	return sample.Now() < t.suspectUntil
+}
 
 // succeed takes the task that has had the slot on this edge until now, or nil. When a quorum returns, every
 // task judges the whole outage again, but only those whose stand-ins lacked input are likely to find news.

@@ -17,6 +17,12 @@ func NoValues() Range { return Range{math.Inf(1), math.Inf(-1)} }
 // AllValues is the range of any.
 func AllValues() Range { return Range{math.Inf(-1), math.Inf(1)} }
 
+// ValuesOf returns the range of a run's known values.
+func ValuesOf(run *sample.Run) Range {
+	values, _ := rangeOf(run)
+	return values
+}
+
 // Hull returns the range of both one's values and the other's.
 func (r Range) Hull(o Range) Range { return Range{min(r.Low, o.Low), max(r.High, o.High)} }
 

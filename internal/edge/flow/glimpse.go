@@ -1,0 +1,69 @@
+package flow
+
+import (
+	"github.com/windsnap/windsnap/internal/edge/log"
+	"github.com/windsnap/windsnap/internal/edge/series"
+	"github.com/windsnap/windsnap/internal/rule/stage"
+	"github.com/windsnap/windsnap/internal/sample"
+	"github.com/windsnap/windsnap/internal/snapshot/records"
+)
+
+// After a restart, a backlog lands behind the new frontiers, so no push shows which of thousands of waiting catch-ups will alert.
+// But a task runs where the sensors that it tests are logged, and a look at the values costs far less than a fetch.
+
+// Glimpse takes an entry that this edge has logged. If it is late, and its values lie outside the limits of
+// some tasks that are to read that channel's past, those go first. It waits for none of them.
+func (r *Runner) Glimpse(e *log.Entry) {
+	if e.Arrived-e.Span.To <= records.OnTime || e.Flags&(log.Carry|log.Void) != 0 || !r.passes.areUnderWay() {
+		return
+	}
+	var tasks []*task
+	for kind, section := range e.Sections() {
+		if tasks = r.passes.guardedOn(sample.Group{Turbine: e.Turbine, Kind: kind}, tasks[:0]); len(tasks) == 0 {
+			continue
+		}
+		values := valuesIn(e.Form, section)
+		for _, t := range tasks {
+			if !t.calm.Holds(values) && !t.isGlimpsed.Swap(true) {
+				r.schedule(t)
+			}
+		}
+	}
+}
+
+func (all *passes) areUnderWay() bool {
+	all.mu.Lock()
+	defer all.mu.Unlock()
+	return len(all.byChannel) > 0
+}
+
+// guardedOn appends the tasks of those of a channel's riders that have one.
+func (all *passes) guardedOn(g sample.Group, tasks []*task) []*task {
+	all.mu.Lock()
+	defer all.mu.Unlock()
+	if p := all.byChannel[channelID{Group: g}]; p != nil {
+		for _, one := range p.riders {
+			if one.guarded != nil {
+				tasks = append(tasks, one.guarded)
+			}
+		}
+	}
+	return tasks
+}
+
+// valuesIn returns the range of the known values in one section of an entry.
+func valuesIn(form log.Form, section []byte) stage.Range {
+	values := stage.NoValues()
+	if form == log.Batch {
+		for run := range sample.Runs(section) {
+			values = values.Hull(stage.ValuesOf(run))
+		}
+		return values
+	}
+	for reading := range series.Readings(log.SectionBody(section)) {
+		if reading.IsSample() {
+			values = values.With(reading.Value, reading.Quality)
+		}
+	}
+	return values
+}
