@@ -17,6 +17,8 @@ type Query struct {
 	Arrived bool // Also the entries that arrived in the span, whatever their own.
 	// Bare leaves out the entries' data. That is still checked for damage.
 	Bare bool
+	// OnlyField leaves out batches.
+	OnlyField bool `cbor:",omitempty"`
 	// InTurn asks the log's keeper to take a turn from the scheduler.
 	InTurn bool `cbor:",omitempty"`
 	// After leaves out the entries that this log had taken by that stamp.
@@ -119,7 +121,7 @@ func (r *reading) mayWant(s *segment, p *part) bool {
 // wants returns the kinds for which a record has something to say of the span.
 func (r *reading) wants(e *record) sample.Kinds {
 	switch {
-	case e.stamp <= r.After:
+	case e.stamp <= r.After, r.OnlyField && e.Form != Field:
 	case meet(e.extent(), r.Span), r.Arrived && r.Span.Has(e.Arrived):
 		return both(e.Kinds, r.Kinds)
 	case e.lasts() && e.Span.To <= r.Span.From:
@@ -186,7 +188,7 @@ type nextBatch struct {
 
 func (r *reading) readNextBatches() error {
 	open := r.Kinds.Minus(r.covered)
-	if open == "" {
+	if open == "" || r.OnlyField {
 		return nil
 	}
 	slices.SortStableFunc(r.later, func(a, b laterPart) int { return cmp.Compare(a.from, b.from) })

@@ -174,7 +174,7 @@ func (l *look) workOut(ctx context.Context, correct corrector, read func(sample.
 // gather returns what arrived in a span, and what lies among its samples: their voids, and the originals of its resends.
 func (l *look) gather(ctx context.Context, kinds sample.Kinds, arrived sample.Span, clocks []records.Clock) []log.Entry {
 	const mostSpans = 16
-	query := log.Query{Turbine: l.turbine, Kinds: kinds, Span: arrived, Arrived: true}
+	query := log.Query{Turbine: l.turbine, Kinds: kinds, Span: arrived, Arrived: true, OnlyField: true}
 	entries := l.Keeper.Gather(ctx, query).Entries
 	var past sample.Spans
 	shifts := lastSteps(clocks)

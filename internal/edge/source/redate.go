@@ -10,6 +10,7 @@ import (
 
 	"github.com/windsnap/windsnap/internal/base/chans"
 	"github.com/windsnap/windsnap/internal/edge/log"
+	"github.com/windsnap/windsnap/internal/edge/mesh"
 	"github.com/windsnap/windsnap/internal/edge/route"
 	"github.com/windsnap/windsnap/internal/edge/sched"
 	"github.com/windsnap/windsnap/internal/edge/state"
@@ -96,6 +97,13 @@ func (m *misdated) lookAgain(now sample.Time) {
 	}
 }
 
+// isLookDue takes what the farm has yet to read of the turbine. While it is far behind with that, the backlog keeps one lag and calls
+// for look after look, as a slow clock would. So once one has found nothing, the next gets the longest rest.
+func (m *misdated) isLookDue(unread mesh.Backlog, now sample.Time) bool {
+	isFarBehind := unread.Kinds != "" && now-unread.From >= mesh.Far
+	return m.open != 0 && now >= m.next && (!isFarBehind || now-m.agreed >= mostRest)
+}
+
 // dueLook is a lane that has needed one since some time.
 type dueLook struct {
 	*lane
@@ -121,7 +129,7 @@ func (s *Stages) runRedating(ctx context.Context) {
 			clocks, listed, undated = maps.Clone(farm.Clocks), farm.Undated, farm.Unproved(sample.Now())
 			past = farm.PastBacklogs
 		})
-		led := s.Ledger.Led()
+		led, unread := s.Ledger.Led(), s.Backlogs.Unread()
 		s.mu.Lock()
 		table, now := s.table.Load(), sample.Now()
 		for i := 0; i < len(undated) && table != nil; i++ {
@@ -136,7 +144,7 @@ func (s *Stages) runRedating(ctx context.Context) {
 				continue
 			}
 			l.endLeftOver(listed, now)
-			if l.takeOverLooks(undated, now); l.dates.open != 0 && now >= l.dates.next {
+			if l.takeOverLooks(undated, now); l.dates.isLookDue(unread[l.turbine], now) {
 				l.spanStalls(listed)
 				due = append(due, dueLook{l, max(l.dates.called, l.dates.next)})
 			}
