@@ -86,3 +86,39 @@ Gateways fell up to 31 s behind on the farms with the frozen and the cut-off edg
 
 **The question.** Since those runs, an edge has one scheduler, parks frontiers and makes one pass over its past. All of that was measured on edges that shared cores, memory and a disk, with a third of the turbines or fewer.
 With ten edges that each have two cores and a real network, how soon does a full farm catch up after `fleet-faults`' blackout, where do those seconds go, and is any alert late? The goals are 10 s, and none.
+
+**Method.** As above, with the generators on 12 or 16 cores. Faults came within 0.3 s of their times, and each figure is one run. The machines were new for each run, and differ much: with no fault an edge's process took 0.3 to 0.9 cores, and its whole machine 0.6 to 1.9, the rest being the tunnel.
+So rows can't be compared closely, and the slowest of ten machines sets the pace. A short story had the storm, the blackout 5 s later, and 70 lone alerts.
+
+| Run | Story | Engine | Half of the gateways caught up; all | The last alert from before |
+|---|---|---|---|--:|
+| 6 | Whole, seed 60111 | Before these changes | 24 s; 47 s | 124 s |
+| 7 | Short | No false evidence against clocks, and quick reports | 31 s; not in 54 s | |
+| 8 | Short | And processors reserved while far behind, with reports 0.7 s apart | 22 s; not in 45 s | |
+| 9 | Short | And fronts back up, and a crowded edge sends gateways away | 11 s; 24 s | 42 s |
+| 10 | Short | And late values hurry their tasks, with reports 0.25 s apart again. One machine was full with no fault | 20 s; not in 35 s | |
+
+Run 6 was checked, and no sample or alert was wrong. It had 2,938 late alerts, nearly all of two storms, which took up to 2.4 s at the farm. No picture was completed from the blackout until the link went down, 70 s after the return.
+The checker also faulted 45 first records for `not_dated`. They were written four minutes after the blackout, and later revised to complete. That was not traced.
+
+### What the seconds went on
+
+| Cause | Seen as | Change | Its own gain |
+|---|---|---|---|
+| After any outage, a switch's carries sum up signs of life in readings whose `Offset` is a length. A look took that for a clock's offset, and dated every sample | 34% of the edges' time a minute after the return, ahead of 2,500 catch-ups | They are no evidence | Looks fell to 5% |
+| Each report held every unfinished alert against 3,600 doubts, and every followed alert against each late span. Every edge applies it, under the ledger's lock | 24% in the first 15 s | Alerts' scopes are remembered, and doubts and spans found by turbine | `BenchmarkReportOfABacklog`: 808 ms became 22. The share fell to 10% |
+| Each unsettled alert went through all listed spans | 3% | Each task does, once | Not in later profiles' top rows |
+| A whole storm seemed to outlast its windows, since its ends were in the backlog, and got 6,000 courses | 3%, and their bytes on the link | A course waits for its task's waiver | Likewise |
+| Backlogs wait at their gateways, so no queue showed the scheduler that intake had work. Catch-ups filled the processors, the gate's rounds grew long, and gateways lost ground | Intake had a tenth of the time | A processor is reserved for each turbine that an edge, or half of the edges, is far behind with | Run 8 against 7: the median gateway on the batch protocol took 13 s for 31 |
+| Gateways go to the edges that start first. One had 63 of 270, and two had none | In run 8 all but that edge's were done after 28 s | It asks half of its backlogs to leave (`ingest/spread.go`) | Run 9 against 8, with the next row |
+| Nearly every catch-up was followed by a review | | [Fronts back up](one-pass.md#backing-up) | There |
+| A backlog lands behind the new frontiers, so no push shows which task will alert | In run 9, alerts came up to 18 s after their gateways had caught up | `flow/glimpse.go` | See the last run |
+| A backlog that the farm holds at one lag calls for a look each second, and a look fetched the turbine's batches too | 9% in run 10 | One in 8 s, of field entries alone | A quarter as many, by count |
+
+**Wrong guesses.** Intake was expected to be the cost, and was under a tenth. The evidence was first sought in resends that a power cut had reordered: four edges' logs had none.
+Mending the two largest costs made the catch-up slower, in run 7, since the freed processors went to catch-ups and their messages. To reserve for the farm's mean let one crowded edge starve every other's past, in run 8.
+
+### `slow-edge --twin`
+
+One run, seed 60113, on run 10's engine. With twins and the example rules, most machines were at 1.4 to 1.8 of their two cores with no fault. The plain edge got 0.19 cores and the leader 0.09, and each was relieved within 1.1 s.
+The storm came 2 s before the plain edge's first, vain return. Its slowest alert took 3.5 s, and its pictures 8.1 s. Lone alerts had a p99 of 0.8 s, but one took 10.3 s as that edge slowed, which was not traced. The slowest lone picture took 9.2 s. **Both goals of 2 s are missed.**

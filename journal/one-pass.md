@@ -55,9 +55,28 @@ Every edge is still asked. To read one log alone would be wrong where another ha
 - **Warming a whole turbine** unpacked 1 kHz vibration for its other lanes' sake.
 - **Reviews with no rest.** A span was listed four times a second for a minute. Where a second of samples took 2 ms to fetch, reviews decoded 3.3 times as much without their rests, for an alert 0.25 s sooner. At 20 ms it was 2.3 times, and 0.75 s. The rests stay.
 
+## Backing up
+
+After a failover, reviews cost as much as the catch-ups before them. Most were for resends that began a few seconds before a task's waiver, so its new front could not take their place, and each read a whole warm-up again.
+A front that is still warming up now starts again just before them (`flow/moot.go`).
+
+These are single, unchecked runs of a short `last-two`: 45 turbines, three edges of two cores, and six quiet cores in all. The leader dies as the storm's windows end, and four lone windows end in the next 5 s.
+The last row also has cheaper coding and recording, which are not in the past's CPU-seconds.
+
+| | The past: fetches, catch-ups, reviews, in CPU-seconds | Survivors busy for | Slowest lone picture | The storm's |
+|---|---|--:|--:|--:|
+| 0.5.0 | Not profiled | | 4.8 s | 9.2 s |
+| One pass | 13.2, 7.2, 8.7 | 26 s | 7.3 s | 13.8 s |
+| And fronts back up | 7.3, 6.2, 3.8 | 16 s | 4.9 s | 10.2 s |
+
+The guess had been that quiet tasks starve the pictures of processors. But the link was 60 to 90% full until the storm's had come, and with twice the lone alerts that took 21.7 s. So much of the wait is the link's.
+
+| Also weighed | Why not |
+|---|---|
+| A class below snapshots for quiet tasks | Only a fetch shows that a task is quiet, so an alert of the failover's seconds would wait behind pictures. To fetch those seconds first is a peek again |
+| Hollow fronts | A hollow step still adds up each sample, and the fetch is the larger half |
+| Starting every front 10 s early | All would pay, and a log with no hold may have dropped that |
+
 ## What is left
 
-In `last-two`, quiet tasks keep both survivors full for about 50 s, and pictures then get only their least share. About 40% of that work is the arithmetic of windows that nobody will look at. A quiet front could start hollow, which was not tried.
-So pictures after such a failover can be far slower than in the one run from before. Quiet tasks' work should probably have a class below theirs.
-Some 800 to 1,300 reviews still follow the catch-ups. In the traced run, most began 6 s before their task's waiver, so the front could not take their place. A new front could start at its earliest recent late span.
-Light tasks keep their own agenda and take no turns, since they are on each sample's path.
+Light tasks keep their own agenda and take no turns, since they are on each sample's path. A review that is already waiting for its turn is not hurried when its task becomes suspect.
