@@ -994,3 +994,4 @@ With "No wrong answer", what is left concerns only tests, cost or reach. Open on
 | [seed-71322074](seed-71322074.md) | a span crosses the link again, in a story with a frozen edge | Mended |
 | [seed-63000023](seed-63000023.md) | a blackout joins the faults of a rule that also tests silence | Mended |
 | [seed-63000126](seed-63000126.md) | a gap of a source is put down to a dead edge | Mended |
+| [seed-62004019](seed-62004019.md) | a chattering state lost its samples after a step back | Mended |

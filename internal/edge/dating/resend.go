@@ -30,6 +30,10 @@ func (f Fresh) Add(samples []Sample) {
 
 func (f Fresh) has(s *Sample) bool { return f[s.Arrived].Has(s.Stamp) }
 
+func (f Fresh) hasAny(samples []Sample) bool {
+	return slices.ContainsFunc(samples, func(s Sample) bool { return f.has(&s) })
+}
+
 type saying struct {
 	stamp sample.Time
 	says  uint64
@@ -97,7 +101,7 @@ func resends(samples []Sample, step sample.Time, fresh Fresh) map[int]int {
 		}
 		return false
 	}
-	inSecondRun, echoesUntil := false, 0
+	inSecondRun, echoesUntil, had := false, 0, history{samples: samples}
 	for i, s := range samples {
 		if !twice.Has(s.Stamp) {
 			inSecondRun = false
@@ -109,6 +113,9 @@ func resends(samples []Sample, step sample.Time, fresh Fresh) map[int]int {
 		}
 		if repeats && !leadsOn(i-1) {
 			echoesUntil = endOfEchoes(samples, i, seen, step)
+			if fresh.hasAny(samples[i:echoesUntil]) && had.recurs(s.Stamp, samples[echoesUntil-1].Stamp) {
+				echoesUntil = i
+			}
 		}
 		// One message may hold both runs. A sample is of the same as those beside it.
 		carriesOn := repeats && !differs[s.Stamp] && (inSecondRun && leadsOn(i-1) || leadsOn(i) && isNewValue(&samples[i+1]) || beginsRun(i))
