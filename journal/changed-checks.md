@@ -261,3 +261,9 @@ Judged by reading, by somebody who wrote none of them.
 | Silence counted from a rule's start | Stricter for an early alert. The start is the farm's own word, held between the rule's submission and its coming into force. With no alert it is the latest of those, so a silence that only an earlier start completes may go unraised |
 | `withoutSteady` | Was **too wide.** Once a value had stood for a second, and for the first value, it dropped repeats however close, so a doubled sample passed. One within 0.5 s of the last now fails |
 | The reference evaluator's `excused` | As strict. It is still compared exactly, and follows the manual: only lost spans count as heard, never for an episode whose last alert is a silence. A rule's start and a gate's opening don't |
+
+## A far slow clock on slow disks
+
+**Looser, and yet to be judged by somebody else.** `longLive` wanted any slow clock proved after 40 s of prompt samples. In seed 71310121 one stepped back an hour, on disks whose syncs take 200 ms, and its doubt ended 91 s later.
+That is what the manual says of a gateway that waits for the farm ([seed-93000813](bugs/seed-93000813.md)), so the partial revision was true. The check now allows 90 s, only if the clock is over 10 minutes slow and the gateway's own answers took that long.
+Its test refuses the reason after that time, with quicker answers, and for a smaller step.

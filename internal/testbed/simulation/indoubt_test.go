@@ -45,18 +45,32 @@ func (s *sensor) unprovedBacklog(sent, by sample.Time) (last sample.Time) {
 }
 
 // longLive returns the samples that ended 40 s in which each was prompt, and their clock had one error. However slow that is, they are no backlog.
+// That takes 90 s if it is over 10 minutes slow, and the farm has paced its gateway meanwhile: a backlog would keep one lag too.
 func (s *sensor) longLive() map[*reading]bool {
-	const long = 40 * second
+	const usually, ifPaced = 40 * second, 90 * second
+	long := usually
 	live := map[*reading]bool{}
 	var first, before *reading
 	for _, x := range slices.SortedStableFunc(slices.Values(s.readings), func(x, y *reading) int { return cmp.Compare(x.taken, y.taken) }) {
 		pauses := before != nil && !s.kind.OnChange && (x.taken-before.taken).Seconds() > 1+1/s.kind.Hz
 		if first == nil || !before.isPrompt() || pauses || distance(x.stamp-x.taken, first.stamp-first.taken) > second {
-			first = x
+			first, long = x, usually
+		}
+		if x.taken-x.stamp > longestDelay && x.wasKeptWaiting() {
+			long = ifPaced
 		}
 		live[x], before = x.isPrompt() && x.taken-first.taken >= long, x
 	}
 	return live
+}
+
+// wasKeptWaiting reports whether its answer took over a quarter of the time between its gateway's messages, or half a second. An idle farm's takes under 50 ms.
+func (x *reading) wasKeptWaiting() bool {
+	wait, g := x.acked-x.sent, x.sensor.gateway
+	if g.protocol == sparkplug {
+		wait -= second
+	}
+	return wait > max(50*milli, min(g.every/4, second/2))
 }
 
 // leaps returns the times that the stamps of such a backlog had passed over, after the sensor had been on time.
@@ -148,17 +162,20 @@ func TestARecordIsInDoubtWhileANodeThatSteppedBackIsAway(t *testing.T) {
 	play(t, s, nil, wasPartialInDoubt)
 }
 
-// A node's clock steps back 40 s at 50 s, and it is heard at once until it goes away.
+// A node's clock steps back at 50 s, and it is heard at once until it goes away.
 func TestChecksTakeASlowClockForABacklogOnlyUntilItIsLive(t *testing.T) {
 	for _, c := range []struct {
-		away, by  sample.Time
-		isInDoubt bool
-	}{{58, 120, true}, {300, 360, false}, {300, 300, false}} {
+		back, waitMillis, away, by sample.Time
+		isInDoubt                  bool
+	}{
+		{40, 0, 58, 120, true}, {40, 0, 300, 360, false}, {40, 0, 300, 300, false},
+		{3600, 400, 300, 145, true}, {3600, 400, 300, 170, false}, {3600, 200, 300, 145, false}, {40, 400, 300, 145, false},
+	} {
 		s := &sensor{kind: &catalog.Kind{Hz: 1}, gateway: &gateway{habit: habit{protocol: sparkplug, every: second}}}
 		for at := second; at <= c.away*second; at += second {
-			x := &reading{sensor: s, taken: sample.Hour + at, stamp: sample.Hour + at, sent: sample.Hour + at, acked: sample.Hour + at + second}
+			x := &reading{sensor: s, taken: sample.Hour + at, stamp: sample.Hour + at, sent: sample.Hour + at, acked: sample.Hour + at + second + c.waitMillis*milli}
 			if s.readings = append(s.readings, x); at > 50*second {
-				x.stamp -= 40 * second
+				x.stamp -= c.back * second
 			}
 		}
 		if by := sample.Hour + c.by*second; c.isInDoubt != (s.unprovedBacklog(by, by) != 0) {
