@@ -19,7 +19,7 @@ var afterARestore = map[string][]Table{
 	"it is worked out again":         {NewShelves, Lists, Listed, Sheets, Deriveds, Cuts, LastByHand, Expired, Machines, Backups, Trends, HookLinks},
 	"it is the restore's own":        {ConfigVersion, Lineage, Seals, LostMembers, LostCounts, LostRules, LostCatalogs, Regained, HookLost},
 	"unanswered alerts go again":     {HookEvents, HookWaits, HookIncidents, HookPosts, HookAside},
-	"it is lost, as the manual says": {Reviews, Remains, Web, Upgrades, Packages},
+	"it is lost, as the manual says": {Reviews, Remains, Web, Upgrades, Packages, Cases, CasesChanged, Files, Uploads},
 	"it was of the old machines":     {Leaving},
 }
 
