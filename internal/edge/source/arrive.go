@@ -85,7 +85,7 @@ func (l *lane) arrive(now time.Time, e *log.Entry) {
 			c.watchJump(news, at)
 		}
 		if c.isAwaited(at) {
-			c.advance(at, false)
+			c.advanceFor(e, at)
 		}
 	}
 	if e.Flags&(log.Carry|log.Unsent) == 0 {
@@ -93,6 +93,15 @@ func (l *lane) arrive(now time.Time, e *log.Entry) {
 	}
 	for i := 0; i < len(behind) && e.Flags&log.Carry == 0; i++ {
 		l.noteLanding(e, &behind[i])
+	}
+}
+
+// advanceFor sends what an entry may have made ready. One of a backlog moves only the parked frontier: the other would go on by a sliver for each.
+func (c *channel) advanceFor(e *log.Entry, now sample.Time) {
+	if e.Span.To < c.feed.Through() && !c.needsFreshFeed() {
+		c.tendParked(now, false)
+	} else {
+		c.advance(now, false)
 	}
 }
 
@@ -165,11 +174,12 @@ func (l *lane) noteLanding(e *log.Entry, behind *landing) {
 	if len(behind.plain) > 0 {
 		late := state.Late{Turbine: e.Turbine, Kinds: sample.KindsOf(behind.plain...), Span: behind.span, Replaces: true, Spares: behind.spares}
 		l.plainlyLate = keep.AddLate(l.plainlyLate, late)
-		l.oweReport()
 	}
 	if len(behind.unsure) > 0 {
 		l.suspects = append(l.suspects, suspect{*e, sample.KindsOf(behind.unsure...), behind.spares, behind.from})
-		l.oweReport()
+	}
+	if len(behind.plain)+len(behind.unsure) > 0 {
+		l.oweReportOf(e)
 	}
 	if e.Flags&log.Changes == 0 {
 		return

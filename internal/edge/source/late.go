@@ -22,6 +22,10 @@ const (
 	// reportPause lets a backlog's entries share a report. Every edge applies each, and looks at all tasks that it
 	// names, so more share one while the farm is behind.
 	reportPause, pauseWhileBehind = 50 * time.Millisecond, 200 * time.Millisecond
+	// Until a backlog has come within deepBacklog of the clock, only its start and its end are worth a report of their own.
+	// It has ended once the edge has had nothing of any for backlogsPause.
+	deepBacklog   = 5 * sample.Second
+	backlogsPause = 200 * time.Millisecond
 	// reportPatience bounds one try, so that the audit goes on while there is no quorum.
 	reportPatience = 5 * time.Second
 	slowReport     = 500 * time.Millisecond
@@ -44,6 +48,8 @@ type lateInput struct {
 	plainlyLate []state.Late // It needs no sifting.
 	// reportOwed is the number of the report by which the ledger will list all that is late.
 	reportOwed int64
+	// deepAt is when the last entry came that was older than deepBacklog.
+	deepAt sample.Time
 }
 
 // runReports tells the ledger what has come late into this edge's log: at once, and else every second.
@@ -121,6 +127,21 @@ func (s *Stages) siftUnlisted(ctx context.Context, late []state.Late) []state.La
 func (l *lane) oweReport() {
 	l.reportOwed = l.reports.Load() + 1
 	chans.Signal(l.reportDue)
+}
+
+// oweReportOf is oweReport for a late entry. The middle of a backlog goes with each second's report,
+// since every sliver of it has all edges look at their tasks, cuts and carries.
+func (l *lane) oweReportOf(e *log.Entry) {
+	isDeep, goesOn := e.Arrived-e.Span.To > deepBacklog, e.Arrived-l.deepAt < sample.Second
+	if isDeep {
+		l.deepAt = e.Arrived
+	}
+	if isDeep && goesOn {
+		l.reportOwed = l.reports.Load() + 1
+		l.backlogsEnd.Reset(backlogsPause)
+	} else {
+		l.oweReport()
+	}
 }
 
 func (s *Stages) noteReported(number int64) {

@@ -53,3 +53,23 @@ func TestMoreLateEntriesShareAReportWhileTheFarmIsBehind(t *testing.T) {
 		}
 	})
 }
+
+func TestTheMiddleOfABacklogIsReportedOnceASecond(t *testing.T) {
+	story(t, func(f *farm) {
+		f.stream(0, 20)
+		f.stream(100, 110)
+		hole, reports := f.span(20, 100), map[uint64]bool{}
+		for from := hole.From; from < hole.To; from += second {
+			f.machines["a"].Arrived(new(edgetest.Batch(1, sample.Span{From: from, To: from + second})))
+			time.Sleep(40 * time.Millisecond)
+			late, index := f.late()
+			if reports[index] = true; from == hole.From+second && !late.Meets(hole) {
+				t.Error("its start was not reported at once")
+			}
+		}
+		time.Sleep(time.Second)
+		if late, _ := f.late(); !late.Covers(hole) || len(reports) > 6 {
+			t.Errorf("%d reports in 3.2 s have listed %v", len(reports), late)
+		}
+	})
+}

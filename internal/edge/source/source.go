@@ -4,6 +4,7 @@ import (
 	"context"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"github.com/windsnap/windsnap/internal/base/chans"
 	"github.com/windsnap/windsnap/internal/edge/keep"
@@ -58,6 +59,7 @@ type host struct {
 	recorder *recorder.Recorder
 	// Each of these wakes the worker for something that a lane can't do at once.
 	feedsDue, pastDue, reportDue chan struct{}
+	backlogsEnd                  *time.Timer  // It signals reportDue.
 	reports                      atomic.Int64 // How many have begun.
 	takers                       takerWatch
 }
@@ -104,6 +106,8 @@ func New(opts Options) *Stages {
 	s.lanes.Store(new([]*lane))
 	s.Mesh.Handle(mesh.SourcePush, s.receivePush)
 	s.Mesh.Handle(mesh.SourceMarker, s.receiveMarker)
+	s.backlogsEnd = time.AfterFunc(backlogsPause, func() { chans.Signal(s.reportDue) })
+	s.backlogsEnd.Stop()
 	s.fetch = mesh.NewMethod(s.Mesh, mesh.SourceFetch, s.answerFetch)
 	s.pull = mesh.NewMethod(s.Mesh, mesh.SourcePull, s.answerPull)
 	s.standIn, s.rescuer = mesh.NewMethod(s.Mesh, mesh.SourceStandIn, s.answerStandIn), keep.NewRescuer(s.Keeper)
