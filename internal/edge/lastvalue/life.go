@@ -312,11 +312,14 @@ func (all *Lives) ForgetSigns(t sample.Time) {
 	}
 }
 
+// followsKept is how much longer Follow notices are kept. A backlog's changes go by those from before its outage.
+const followsKept = 5 * FollowEvery
+
 // Forget also drops notices. It keeps the Replays that could void a Doubt from some time on.
 func (all *Lives) Forget(t, oldestDoubt sample.Time) {
 	all.turn++
 	for _, l := range all.list {
-		l.following, l.unread = l.from(t), l.unread.thinned(t)
+		l.following, l.unread = l.from(t-followsKept), l.unread.thinned(t)
 		l.hangUps, l.clients = l.thinnedEnds(t)
 		l.replays = l.replays[max(0, len(l.replays.through(oldestDoubt-AliveGap))-1):]
 	}

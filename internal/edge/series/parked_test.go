@@ -152,6 +152,24 @@ func TestOnlyAnExactResendOfAPassedBatchIsInOrder(t *testing.T) {
 	}
 }
 
+func TestAChangeLateInABacklogIsNoNewsToATestOfSilence(t *testing.T) {
+	const back = sample.Minute
+	d := &drawer{story: story{shape: switches}}
+	c := &twoFrontiers{T: t, drawer: d, feed: NewFeed(d.shape, nil, t0), doubted: 1}
+	c.feed.Add(d.send(0, says(0, 0), Reading{Time: t0, Mode: Follow}))
+	c.feed.Add(d.live(second, between(0, second), 0))
+	c.feed.Take(t0+back, true)
+	c.feed.Add(d.send(back, Reading{Time: t0 + back, Mode: Follow}))
+	for n := sample.Time(1); n < 25; n++ {
+		c.feed.Add(d.live(back+n*second, between(back+(n-1)*second, back+n*second), 0))
+		c.feed.Take(t0+back+n*second, true)
+	}
+	c.had = slices.Clone(d.entries)
+	if c.add(d.send(back+25*second, says(50*second+500*ms, 1))); !c.feed.IsHeardAhead(0) {
+		t.Error("it may have changed hearings behind their frontier")
+	}
+}
+
 // memoryOf adds the slices, maps and pointers that can be reached from a value, but for entries and their bytes.
 func memoryOf(v reflect.Value, path string, all map[uintptr]string) {
 	switch kind := v.Kind(); {
