@@ -6,7 +6,6 @@ import (
 
 	"github.com/windsnap/windsnap/internal/edge/keep"
 	"github.com/windsnap/windsnap/internal/edge/log"
-	"github.com/windsnap/windsnap/internal/edge/series"
 	"github.com/windsnap/windsnap/internal/edge/state"
 	"github.com/windsnap/windsnap/internal/sample"
 )
@@ -185,7 +184,6 @@ func (l *lane) noteLanding(e *log.Entry, behind *landing) {
 		return
 	}
 	for _, kind := range behind.unsure {
-		c := l.channel(kind)
-		c.changedThrough = max(c.changedThrough, series.Around(c.shape, e.Span).To)
+		l.channel(kind).noteChanged(e)
 	}
 }

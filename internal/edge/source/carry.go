@@ -23,6 +23,8 @@ type carries struct {
 	carrying                  chan struct{} // Full during a carry.
 	// carryFrom is from when the carries so far may hide a change, or sample.Forever.
 	carryFrom sample.Time
+	// changed is the times around plain changes that have landed behind a frontier. Late spans elsewhere need no carry for their sake.
+	changed sample.Spans
 	// lateSigns is where signs of life may have come late, which wait for the next carry. During that, it is summing.
 	lateSigns, summing sample.Span
 	hasInherited       bool // Those of earlier primaries are among them.
@@ -73,6 +75,20 @@ func (c *channel) noteReplays(e *log.Entry) {
 	doubted := max(c.doubtedAt, c.othersThrough)
 	if c.replaysIdly = e.Flags == log.Changes && replays.From > doubted; c.feed != nil {
 		c.feed.SetDoubtedThrough(doubted)
+	}
+}
+
+// noteChanged takes an entry of changes that has landed behind the frontier. A live one often does, and must not
+// have each part of a backlog that comes meanwhile carried up to the present.
+func (c *channel) noteChanged(e *log.Entry) {
+	const most = 16
+	around := series.Around(c.shape, e.Span)
+	if e.Flags != log.Changes {
+		c.changedThrough = max(c.changedThrough, around.To)
+		return
+	}
+	if c.changed = c.changed.Add(around); len(c.changed) > most {
+		c.changed = c.changed.Add(c.changed[0].Hull(c.changed[1]))
 	}
 }
 

@@ -1,6 +1,7 @@
 package source_test
 
 import (
+	"slices"
 	"testing"
 	"time"
 
@@ -166,5 +167,26 @@ func TestRulesGetAChangeThatIsInReachThoughOthersMayNotBe(t *testing.T) {
 		if times := edgetest.Times(got.Runs); len(times) != 1 || times[0] != f.at(15) || !holesOf(got).Covers(f.span(15, 20)) {
 			f.t.Errorf("it reads %+v", got)
 		}
+	})
+}
+
+func TestALateChangeHasNoOlderSpanCarried(t *testing.T) {
+	story(t, func(f *farm) {
+		f.reportOnChange()
+		f.runUntil(5)
+		f.change(f.at(5), 1)
+		f.runUntil(100)
+		f.wantValue(97, 1)
+		f.change(f.at(96), 2)
+		f.runUntil(102)
+		carries := func() int {
+			had := f.machines["a"].Keeper.Local(log.Query{Turbine: 1, Kinds: sample.KindsOf(nacelle.Kind), Span: f.span(0, 200)})
+			return len(slices.DeleteFunc(had.Entries, func(e log.Entry) bool { return e.Flags&log.Carry == 0 || e.Arrived < f.at(102) }))
+		}
+		f.Apply(state.Command{Report: &state.Report{Edge: "a", Late: []state.Late{{Turbine: 1, Kinds: sample.KindsOf(nacelle.Kind), Span: f.span(40, 50)}}}})
+		if f.runUntil(105); carries() != 0 {
+			t.Errorf("it has made %d carries", carries())
+		}
+		f.wantValue(99, 2)
 	})
 }

@@ -93,7 +93,7 @@ func (r *repair) note(late *state.Late) {
 	if late.Stray || late.Lost { // Tasks that were waiting fetch the span.
 		r.parked = nil
 	}
-	if late.Stray || late.Lost || late.Span.From < r.changedThrough {
+	if late.Stray || late.Lost || late.Span.From < r.changedThrough || r.changed.Meets(late.Span) {
 		r.carryFrom, r.needsCarry = min(r.carryFrom, late.Span.From), true
 	}
 	switch {
