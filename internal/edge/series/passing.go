@@ -92,6 +92,8 @@ func (f *Feed) noteHeardFrom(e part) {
 	isPlain := e.Flags == 0 || e.Flags == log.Changes && e.Form == log.Field && e.Span.To < f.heardFrom && g.isHeardAlike(e.entry())
 	if !isPlain || g.shape.OnChange && (endsRestating || g.origins.MayBridge(f.heardFrom, f.heard)) {
 		f.heardFrom = 0
+	} else if e.Flags == 0 && e.Span.To < f.heardFrom && (!g.shape.OnChange || !g.origins.MayBridge(e.Arrived-1, f.heard)) {
+		f.heardFrom = e.Arrived - 1 // None of it is timely. So it is with a backlog that comes among live samples.
 	}
 }
 
