@@ -9,6 +9,7 @@ One file for each design decision: the problem, what was tried, the figures, and
 |---|---|
 | [sample-log](sample-log.md), [writing-once](writing-once.md) | How can an acknowledgement mean two disks, at this rate? |
 | [source-cost](source-cost.md), [lulls](lulls.md) | What do source stages cost, and what has been taken off that? |
+| [garbage](garbage.md) | What do snapshots cost an edge, and what holds its memory? |
 | [late-input](late-input.md) | How do alerts end up right when input comes late? |
 | [dating](dating.md) | How are samples dated when a field gateway's clock is wrong? |
 | [declared-order](declared-order.md) | How is a step back dated at once, if a site declares its gateway's order? |
@@ -147,6 +148,7 @@ Release 0.1.0 kept samples in memory, and never judged a span twice. These say w
 | [one-pass](one-pass.md) | How is the past read once for all of a lane's tasks? |
 | [backlogs](backlogs.md) | How does a farm take in backlogs, and work on when it is overloaded? |
 | [parked-frontiers](parked-frontiers.md) | How is a backlog judged only once, while silence and rules across turbines go on? |
+| [catching-up](catching-up.md) | What sets the pace at which a farm takes in a backlog? |
 | [one-scheduler](one-scheduler.md), [the-cliff](the-cliff.md) | How does an edge share its processors, and what does it take in when it has too few? |
 | [deputy](deputy.md) | How do pictures go on when a machine on the link fails? |
 | [storm-ends](storm-ends.md) | How do many windows end at once? |

@@ -79,6 +79,8 @@ Without it, carries took 10.8 CPU-seconds in place of 4.5, and both runs were sl
 
 ## What is left
 
+[catching-up](catching-up.md) follows on from this.
+
 The goals of 6 s, and of 1.5 GiB, are missed by far on these cores. Neither `backlog` nor `long-backlog` was run at full size.
 
 - Parsing and logging are about a quarter of the edges' time while they catch up. Fetches, snapshots, the collector, tasks and feeds have about a tenth each.

@@ -50,4 +50,4 @@ To answer a ping before it has been read would make a gateway drop samples that 
 
 **Open: the lateness.** The limit is 11 s. Meanwhile the cores are full: the generators took 4.5, and the edges 8. Of the edges' 158 processor-seconds in the second run's first 20 s, taking samples in had about 37, the collector 18, carries 12, reviews' reads 11, peeks 11, tasks' progress 9, snapshots 10 and trends 5.
 
-A backlog is now [judged once](../parked-frontiers.md), and with other changes that took the last alert of a small farm from 39 s to 24. The full-size run has not been repeated, and the bug stays open.
+A backlog is now [judged once](../parked-frontiers.md), and with other changes that took the last alert of a small farm from 39 s to 24. A [reserved processor](../catching-up.md) then took a shorter story on 30 turbines from 13 s to 8.5. The full-size run has not been repeated since, and the bug stays open.
