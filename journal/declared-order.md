@@ -29,6 +29,8 @@ The farm itself can change the order, so two things prove nothing. What a frozen
 **`never-corrects`** is for a gateway that sends in any order (`edge/dating/final.go`). The proof is one new value on a stamp of the first run, or three steps of samples among its stamps, since a step is seldom a multiple of the period. One sample between two is no proof: jitter can hide a hole of one.
 The size is measured as above, once the new pieces make one chain. After a flush at 55 s, in any of three orders, the alert has its true time by 56 s. In the three runs that were timed without it, that took until 60.6 to 65.6 s.
 Comparing with the live chain alone failed for a step of 40 s: a look reads older stamps as a settled chain of their own.
+A shuffled flush just before the step made the alert 4.6 s late, in 2 of 15 orders. A watch had settled it up to its newest piece, so a message that came 0.6 ms later was a third chain.
+The rest of that flush no longer counts against the second run. [seamless-step](bugs/seamless-step.md)'s fix was suspected, and has no part in it.
 
 **A gateway with only changes** goes by its heartbeats, at its taker (`field/pulse.go`). They have no values, so a retry is told by the last 256 times. In a flush with both runs, only the second gives the lag.
 To go by a change's own stamps was not built. They don't show the step's size, and no live run would undo a wrong guess.

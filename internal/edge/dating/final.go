@@ -32,10 +32,13 @@ func (e *era) stepOverFinal(pieces []piece, terms Terms) (_ provedStep, found bo
 		return provedStep{}, false
 	}
 	first := e.last.chain.pieces
+	// A shuffled flush may be settled in part, and its rest can't join that chain.
+	flushEnd := max(e.last.arrived, e.last.flushed) + steadyWithin/2
+	hasLaterFlush := pieces[len(pieces)-1].arrived > flushEnd
 	var second run
 	for i := len(pieces) - 1; !pieces[i].live; i-- {
 		switch p := &pieces[i]; {
-		case p.chain == e.last.chain:
+		case p.chain == e.last.chain, e.last.settled && hasLaterFlush && p.arrived <= flushEnd && second != nil:
 		case !p.final, second != nil && p.chain != second[0].chain:
 			return provedStep{}, false
 		default:

@@ -81,6 +81,17 @@ func TestOneNewValueOnAFinalStampDatesAStepBack(t *testing.T) {
 	}
 }
 
+// The first run's last flush has a stretch that comes just after its end, and only that end is settled.
+func TestAStepBackOverFinalStampsShowsAfterAFlushThatIsPartlySettled(t *testing.T) {
+	all := story(after100(0, -12), always(0), sample.Span{})
+	const ended = 100*second + 10*ms
+	samples := final(slices.Concat(all[:950], arriving(slices.Concat(all[950:970], all[973:1000]), ended), arriving(all[970:973], ended+ms), arriving(all[1000:1050], ended+5*second)))
+	Periodic(samples, period, nil, Terms{Settled: epoch + ended})
+	if bad := misdated(samples); len(bad) > 0 || samples[1000].Unverified {
+		t.Fatalf("%d are misdated: %+v", len(bad), samples[1000])
+	}
+}
+
 // A look may come at any point of a backlog.
 func TestFinalSamplesOfARightClockNeverMove(t *testing.T) {
 	eachDrawn(func(seed uint64, g *gateway) {
