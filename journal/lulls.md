@@ -26,6 +26,8 @@ With the example rules, in 15 calm seconds of a longer story. Each column is of 
 The first row is the switches' gain, and the second that of the waves. Without the example rules, neither gained anything: 695, and then 716.
 Lulls took that farm to 660, and its source stages and tasks from 186 to 134. In `ingest` those went from 113 to 104, in a run that was 8% slower in all: 6.8 M samples a CPU-second, from 7.1.
 
+A story of two minutes, without the example rules, took 0.86 cores before, and 0.69 with all this and the day's other work. Its 20 alerts took 11 and then 7 ms at the median, and 123 at most both times.
+
 Varints without a branch for each byte, a tight check for marks, and fewer allocations for an entry came with the last column. Each aimed at 1 to 3%, and none was shown alone.
 
 ## The cliff is no lower
