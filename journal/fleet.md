@@ -97,6 +97,10 @@ So rows can't be compared closely, and the slowest of ten machines sets the pace
 | 8 | Short | And processors reserved while far behind, with reports 0.7 s apart | 22 s; not in 45 s | |
 | 9 | Short | And fronts back up, and a crowded edge sends gateways away | 11 s; 24 s | 42 s |
 | 10 | Short | And late values hurry their tasks, with reports 0.25 s apart again. One machine was full with no fault | 20 s; not in 35 s | |
+| 11 | Whole, as run 6. The cut came 3 s late, and lasted 17 s | And fewer looks, and a cheaper live path (09846c88) | 12 s; 29 s | About 13 s |
+
+**The goals of 10 s and of no late alert are missed.** With the tunnel, these machines are over half full on a calm day. If a backlog cost what live samples do, 20 s of it would take them over 25 s, so they are near their limit.
+The gate also waits for every edge's answer, so the slowest machine paces all. To wait only for a backlog's own holders was not tried.
 
 Run 6 was checked, and no sample or alert was wrong. It had 2,938 late alerts, nearly all of two storms, which took up to 2.4 s at the farm. No picture was completed from the blackout until the link went down, 70 s after the return.
 The checker also faulted 45 first records for `not_dated`. They were written four minutes after the blackout, and later revised to complete. That was not traced.
@@ -112,7 +116,7 @@ The checker also faulted 45 first records for `not_dated`. They were written fou
 | Backlogs wait at their gateways, so no queue showed the scheduler that intake had work. Catch-ups filled the processors, the gate's rounds grew long, and gateways lost ground | Intake had a tenth of the time | A processor is reserved for each turbine that an edge, or half of the edges, is far behind with | Run 8 against 7: the median gateway on the batch protocol took 13 s for 31 |
 | Gateways go to the edges that start first. One had 63 of 270, and two had none | In run 8 all but that edge's were done after 28 s | It asks half of its backlogs to leave (`ingest/spread.go`) | Run 9 against 8, with the next row |
 | Nearly every catch-up was followed by a review | | [Fronts back up](one-pass.md#backing-up) | There |
-| A backlog lands behind the new frontiers, so no push shows which task will alert | In run 9, alerts came up to 18 s after their gateways had caught up | `flow/glimpse.go` | See the last run |
+| A backlog lands behind the new frontiers, so no push shows which task will alert | In run 9, alerts came up to 18 s after their gateways had caught up | `flow/glimpse.go` | Run 11 against 9: 13 s for 42, with the next row |
 | A backlog that the farm holds at one lag calls for a look each second, and a look fetched the turbine's batches too | 9% in run 10 | One in 8 s, of field entries alone | A quarter as many, by count |
 
 **Wrong guesses.** Intake was expected to be the cost, and was under a tenth. The evidence was first sought in resends that a power cut had reordered: four edges' logs had none.
@@ -122,3 +126,9 @@ Mending the two largest costs made the catch-up slower, in run 7, since the free
 
 One run, seed 60113, on run 10's engine. With twins and the example rules, most machines were at 1.4 to 1.8 of their two cores with no fault. The plain edge got 0.19 cores and the leader 0.09, and each was relieved within 1.1 s.
 The storm came 2 s before the plain edge's first, vain return. Its slowest alert took 3.5 s, and its pictures 8.1 s. Lone alerts had a p99 of 0.8 s, but one took 10.3 s as that edge slowed, which was not traced. The slowest lone picture took 9.2 s. **Both goals of 2 s are missed.**
+It was checked: 332 alerts were late, and nothing else was wrong.
+
+### `blackout`
+
+One unchecked run, seed 60115, on run 11's engine. The edges had a view 1.3 s after they were started. Alerts that were due at the return took 3.5 s (median) and 19.8 s, where the goal is 2 s. The storm's last came 38 s after the return.
+Neither tail was traced. No late sample hurries a task whose fault was logged before the cut, so those probably waited among the quiet catch-ups.

@@ -41,3 +41,5 @@ In the first 10 s, starting feeds had 4.9 of their 49 processor-seconds, reads f
 With 12 turbines, side by side on a busy computer, those alerts took up to 9.9 s before [count-3](count-3.md)'s and [K64](K64.md)'s changes, and 5.9 s with them. That is one run each.
 
 [One pass](../one-pass.md) has the figures since reads are shared, and the election comes at once. The audit's seed and the full size were not repeated.
+
+On 0.6.0, the audit's seed 7712 had no late alert in one run. On [separate 2-core machines](../fleet.md#one-farm-again-for-060) it is still open: field gateways caught up in 29 s, and alerts that were due at the return took up to 20 s.

@@ -46,3 +46,5 @@ In the 50 s after the return, the edges took 120 processor-seconds of the 150 th
 **Test.** `known/cases/trace/small_farm_judges_for_minutes.py` is expected to fail.
 
 With [one pass](../one-pass.md), on a busy computer, the last alert came after 31 s, and 4 were provisional after 55 s. The edges still made about 7,500 reviews of some 170 s each, so what is listed again is the next thing to trace.
+
+With fronts that [back up](../one-pass.md#backing-up), on three quiet cores, the last alert came after 48 s, and none was provisional after 55 s.
