@@ -90,8 +90,9 @@ It has 130 lone pictures, so its p99 is the second slowest. Each survivor gets n
 | Seals and feeds of a window's end are live work | A picture had waited 30 s when the run was stopped | | | 697 | 11 |
 | Resends are found after a takeover, no carry 30 s back, and a storm's late spans are bulk | 2.06 | 2.1 | 3.8 | 247 | 0 |
 | The ledger ignores a dropped edge's doubts, and field samples have a stand-in. Disks were in memory | 2.71 | 5.4 | 1.5 | 391 | 11 |
+| An edge that has just returned doubts no other's lane. Disks were in memory | 1.38 | 3.7 | 4.0 | 71 | 0 |
 
-The two runs with looks each met a race, which the traces explain below. Changes within a row were not run apart.
+The two runs with looks each met a race, which the traces explain below. Changes within a row were not run apart, and other work on the live path landed between the rows. No run was at full size.
 
 ### Causes
 
@@ -102,7 +103,7 @@ Two earlier patches had the edge forget such doubts, and both depended on its kn
 | When it reports | Now |
 |---|---|
 | Before it has heard that it was dropped | The ledger knows, and ignores all but its moves (`state/late.go`) |
-| Once it is live again, for the second in which it still places work by itself | It says nothing of a lane whose primary has stayed (`source/undated.go`). The last row's 5.4 s was this, and so were the 11 looks of the run with twins |
+| Once it is live again, for the second in which it still places work by itself | It says nothing of a lane whose primary has stayed (`source/undated.go`). The 5.4 s above was this, and so it seems were the 11 looks of a run with twins |
 
 | Other causes | Change |
 |---|---|
@@ -129,5 +130,15 @@ Two earlier patches had the edge forget such doubts, and both depended on its kn
 | Its window ends as its field lane's primary or standby fails | 1.0 to 1.5 s | 0.55 to 0.7 s until the edge is dropped. A line gateway sends nothing meanwhile, since it awaits an answer. Its next message takes 0.05 to 0.4 s, and the crossing 0.3 s |
 | The same, with a switch or a seal, or on a new primary that is full | 2 to 3 s | Each takeover lists its last second as late, so switches are carried and checked, and steps sealed again. Live turns waited up to 0.6 s behind feeds' starts and catch-ups |
 | It has a switch, and ends just after an edge's return | Up to 3.3 s | That edge lists its old copies as strays. The carry that follows queues behind reviews |
+
+Other stories had one run each, unchecked and with disks in memory unless said:
+
+| Story | Result |
+|---|---|
+| `--twin`, 24 turbines and three faults, before the last row | Lone pictures had a median of 0.53 s, and 3.3 s at most |
+| `--twin`, 36 turbines, on disk and before the last two rows | **It collapsed.** After the second fault gateways were 10 s behind, lanes that moved began with late samples, and 272 looks followed. Edges were dropped again and again, and the run was stopped. It used 76% of its cores. The earlier build was not tried |
+| A short `peak-failure`: 54 turbines, six edges, two faults of edges and two of HQ's machine | A p99 of 0.72 s, and 0.73 s at most |
+| `dips`, 30 turbines | Storms' pictures within 1.0 s, and lone ones 1.4 s. Storms' alerts had a p99 of 0.53 s, and took up to 5.4 s |
+| Small `site-failure`, checked, on a crowded computer | Every answer was right. Five alerts were late, by up to 7 s, and were not traced |
 
 The next step would be for a copy to say that its primary had it on time, so that a takeover lists nothing.
