@@ -92,12 +92,12 @@ So rows can't be compared closely, and the slowest of ten machines sets the pace
 
 | Run | Story | Engine | Half of the gateways caught up; all | The last alert from before |
 |---|---|---|---|--:|
-| 6 | Whole, seed 60111 | Before these changes | 24 s; 47 s | 124 s |
-| 7 | Short | No false evidence against clocks, and quick reports | 31 s; not in 54 s | |
-| 8 | Short | And processors reserved while far behind, with reports 0.7 s apart | 22 s; not in 45 s | |
-| 9 | Short | And fronts back up, and a crowded edge sends gateways away | 11 s; 24 s | 42 s |
-| 10 | Short | And late values hurry their tasks, with reports 0.25 s apart again. One machine was full with no fault | 20 s; not in 35 s | |
-| 11 | Whole, as run 6. The cut came 3 s late, and lasted 17 s | And fewer looks, and a cheaper live path (09846c88) | 12 s; 29 s | About 13 s |
+| 6 | Whole, seed 60111 | Before these changes | 23 s; 47 s | 124 s |
+| 7 | Short | No false evidence against clocks, and quick reports | 28 s; not in 73 s | |
+| 8 | Short | And processors reserved while far behind, with reports 0.7 s apart | 13 s; 91 s | |
+| 9 | Short | And fronts back up, and a crowded edge sends gateways away | 11 s; 25 s | About 40 s |
+| 10 | Short | And late values hurry their tasks, with reports 0.25 s apart again. One machine was full with no fault | 18 s; 49 s | |
+| 11 | Whole, as run 6. The cut came 3 s late, and lasted 17 s | And fewer looks, and a cheaper live path (09846c88) | 11 s; 30 s | 13 s |
 
 **The goals of 10 s and of no late alert are missed.** With the tunnel, these machines are over half full on a calm day. If a backlog cost what live samples do, 20 s of it would take them over 25 s, so they are near their limit.
 The gate also waits for every edge's answer, so the slowest machine paces all. To wait only for a backlog's own holders was not tried.
@@ -114,9 +114,9 @@ The checker also faulted 45 first records for `not_dated`. They were written fou
 | Each unsettled alert went through all listed spans | 3% | Each task does, once | Not in later profiles' top rows |
 | A whole storm seemed to outlast its windows, since its ends were in the backlog, and got 6,000 courses | 3%, and their bytes on the link | A course waits for its task's waiver | Likewise |
 | Backlogs wait at their gateways, so no queue showed the scheduler that intake had work. Catch-ups filled the processors, the gate's rounds grew long, and gateways lost ground | Intake had a tenth of the time | A processor is reserved for each turbine that an edge, or half of the edges, is far behind with | Run 8 against 7: the median gateway on the batch protocol took 13 s for 31 |
-| Gateways go to the edges that start first. One had 63 of 270, and two had none | In run 8 all but that edge's were done after 28 s | It asks half of its backlogs to leave (`ingest/spread.go`) | Run 9 against 8, with the next row |
+| Gateways go to the edges that start first. One had 63 of 270, and two had none | In run 8 nearly all but that edge's were done in 40 s | It asks half of its backlogs to leave (`ingest/spread.go`) | Run 9 against 8, with the next row |
 | Nearly every catch-up was followed by a review | | [Fronts back up](one-pass.md#backing-up) | There |
-| A backlog lands behind the new frontiers, so no push shows which task will alert | In run 9, alerts came up to 18 s after their gateways had caught up | `flow/glimpse.go` | Run 11 against 9: 13 s for 42, with the next row |
+| A backlog lands behind the new frontiers, so no push shows which task will alert | In run 9, alerts came some 15 s after their gateways had caught up | `flow/glimpse.go` | Run 11 against 9: 13 s for about 40, with the next row |
 | A backlog that the farm holds at one lag calls for a look each second, and a look fetched the turbine's batches too | 9% in run 10 | One in 8 s, of field entries alone | A quarter as many, by count |
 
 **Wrong guesses.** Intake was expected to be the cost, and was under a tenth. The evidence was first sought in resends that a power cut had reordered: four edges' logs had none.
