@@ -1,7 +1,6 @@
-// Package datadir lists what a machine keeps in its data folder. Whatever writes or deletes there takes its names from here.
 package datadir
 
-// The names. docs/storage.md has their formats.
+// The names. The package's comment has their formats.
 const (
 	Credentials = "credentials"
 	SetupToken  = "setup-token.hash"
