@@ -20,7 +20,7 @@ import (
 // Never stands for an infinite time, for which JSON has no number.
 const Never = 1e9
 
-// Figures are a run's results. docs/testbed.md defines each.
+// Figures are a run's results. docs/testbed.md and the package's comment define each.
 type Figures struct {
 	Scenario   string `json:"scenario"`
 	Seed       uint64 `json:"seed"`

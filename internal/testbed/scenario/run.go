@@ -1,9 +1,3 @@
-// Package scenario plays a story on a cluster of real processes, checks every answer, and
-// works out the figures.
-//
-// It acts only as a client and as the machines' owner. Times and answers come from what
-// it sends and gets back, CPU and memory from the operating system, bytes from the link,
-// and goroutines from each node's metrics.
 package scenario
 
 import (

@@ -1,9 +1,3 @@
-// Package story holds what happens in each scenario: the fleet's shape, the rules, the
-// anomalies, the faults, and the alerts that must follow.
-//
-// A story is plain data that follows from its name and options alone, and needs no
-// cluster. Its times count from an origin that the player chooses. The full-size stories
-// are frozen: a test holds their checksums.
 package story
 
 import (
