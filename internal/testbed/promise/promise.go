@@ -1,8 +1,3 @@
-// Package promise checks a run against windsnap's promises, which docs/promises.md lists.
-//
-// It sees only what clients sent and got back: the run's record, and what headquarters'
-// API still answers. It imports none of the engine. The language tells it what a rule's
-// text means, and all else that it expects is worked out here and in package oracle.
 package promise
 
 import (

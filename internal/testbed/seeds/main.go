@@ -8,6 +8,18 @@
 //
 // It builds the simulation's tests on a changed copy of the installed Go's runtime,
 // and runs one process for each seed. docs/seeds.md has the flags and the limits.
+//
+// # How it works
+//
+// The command copies a few files of the installed Go, edits them, and builds the tests with -overlay. The installed Go
+// and the product's builds are unchanged. One seeded stream then decides select, timers that are due together, the next
+// goroutine, the order of maps and all random bytes. A map hashes a pointer's serial number in place of its address.
+// There is one processor, and only that stream preempts a goroutine. Garbage is collected only while every goroutine
+// waits, and that changes nothing in the run: no finalizer runs, and pools and weak pointers keep what they have.
+//
+//	go test -tags replay ./internal/testbed/seeds -seeds 1-200   # plays each seed twice, and compares the traces
+//
+// A trace's schedule line is a digest of every switch between goroutines.
 package main
 
 import (
