@@ -3,6 +3,24 @@
 // An event is queued in the same batch as the change that it tells of. The leader
 // gathers a webhook's events into one message, stores that, and sends it until it is
 // accepted. So a failover loses nothing, and a repeat has the same id and bytes.
+//
+// # Finer points of delivery
+//
+//   - At a farm, a message that is refused for what it says is tried again in halves, in turn, and holds back no other.
+//     Nor does a mail that its server hangs over, after 15 s. Edges remember only in memory what was sent.
+//   - A message that is refused for what it says (400, 413 or 422, or a 5xx at the end of a mail's text) is set aside,
+//     and tried again on its own. So are later ones that list one of its alerts. Others go ahead. A round of such tries
+//     ends at 64 refusals, and the next goes on from there.
+//   - So is a mail that its server has not taken after 15 s, and 15 s more for each that it has yet to answer. That
+//     attempt goes on meanwhile, so a slow server gets no repeat.
+//   - Each recipient of mail gets a message of their own, so one whom the server refuses, or is slow over, delays no
+//     other. If the server limits connections, they wait their turn.
+//   - Until a mail server greets, another connection is tried every 50 s. The greeting has the machine's full name, or
+//     else its address.
+//   - A pager's need, and its hours, are judged for each attempt. The end of a page that was answered during an outage
+//     is sent, since an attempt may have arrived.
+//   - A PagerDuty incident whose alert pages again is resolved and opened anew. After a restore, each key that may
+//     still be open is resolved, about 40 a minute while nothing else waits.
 package hook
 
 import (
