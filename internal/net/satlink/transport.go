@@ -1,15 +1,3 @@
-// Package satlink carries messages between a farm and headquarters over a long,
-// thin and lossy link, using only UDP that the farm starts.
-//
-// While a connection lives, each message arrives once and whole, in no promised
-// order. When it ends, messages on their way may be lost, and the caller sends them
-// again on the next one. Both ends prove their identity with TLS 1.3, and everything
-// after the handshake is encrypted.
-//
-// The sender finds the link's rate and paces itself to it, so that the queue in the
-// modem stays short and the choice of what goes next is made here, packet by packet.
-// A connection may have several paths, each over a link of its own, and lives while any does.
-// docs/link.md describes the protocol.
 package satlink
 
 import (

@@ -1,12 +1,3 @@
-// Package stage runs a rule's condition: its gates, its calculating steps and its
-// detector. Edges, headquarters and replay all use this one implementation.
-//
-// A step's output depends only on the input within plan's Reach before it, and on
-// the skips. It has the same bits and sequence number wherever the task started,
-// however its input was batched, and on every architecture. docs/stages.md gives
-// the arithmetic.
-//
-// A Task belongs to one goroutine. It does no I/O and reads no clock.
 package stage
 
 import (

@@ -1,15 +1,3 @@
-// Package assemble turns pieces into one alert's snapshot: which streams it has,
-// their samples, and exactly what is missing and why. It does no I/O of its own.
-//
-// A picture with nothing Missing is complete. Every group is filled over its span;
-// every sensor has one incarnation, consecutive sequence numbers and no silence;
-// every step of the rule, recomputed from those samples, matches its seal; and they
-// give the alert's value. Each piece was checked against its markers' digest when it came.
-//
-// Assemble does all the work at once. Headquarters does it in stages instead
-// (Summarize, Track, Derive), shares them among alerts, stores the Findings, and
-// later calls Open. A picture opened with the same Findings always serves the same
-// samples, whatever has arrived since.
 package assemble
 
 import (

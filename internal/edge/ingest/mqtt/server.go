@@ -1,6 +1,3 @@
-// Package mqtt takes samples over MQTT 3.1.1 and 5, as JSON or Sparkplug B. It is the
-// end of the line, not a broker: it relays nothing between clients, and keeps no session
-// past its connection. A PUBACK or PUBREC means that two disks have every sample not refused.
 package mqtt
 
 import (
