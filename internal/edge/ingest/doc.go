@@ -23,4 +23,12 @@
 //     (edge/uplink/seams.go). If a connection breaks while the gate holds it back, the gap of what it still owed says so
 //     (edge/mesh/brokenoff.go).
 //  5. An edge that has far more of the backlogs than its fellows asks some of their gateways to go to those (spread.go).
+//
+// While it has two disks, an edge reads a batch gateway no further than 512 kB beyond its
+// acknowledgements, or up to 10 s of samples if the disks are slow. After each answer to a recall
+// it rests for as long as that took, up to 2 s. An edge that becomes slow closes its connections
+// once. So does one that has been alone for 20 s, once it can keep batches again.
+//
+// Writes of line protocol of over 128 KiB wait their turn, 64 at a time, and those of over 4 MiB
+// two at a time.
 package ingest

@@ -1,13 +1,3 @@
-// Package direct has edges read turbines themselves, by a protocol such as OPC UA or Modbus.
-//
-// The primary of a turbine's lane is the owner of its connection, and the lane's standby is the connection's too.
-// Both are connected, and each holds what it gets until some edge has that time on two disks. One of them writes: the first that hears
-// the turbine. The other writes only the sensors that it alone reads. When it takes over, it reads the farm's logs, and writes what those lack of all that it holds.
-//
-// Each puts a message in its spool before it does anything else with it. After a crash it writes what the farm lacks of those.
-//
-// Edges go by each other's Status, which may be out of date. That costs only time or work: what nobody has written is still held,
-// and a sample that two have written is read once.
 package direct
 
 import (
