@@ -14,6 +14,7 @@
 // # Classes and repairs
 //
 // Messages go by class, then by rank. A new message overtakes one that is half sent.
+// Each class is listed with its use, and with the failures that its repairs are planned for.
 //
 //   - Urgent: Alerts. Of a backlog, the active ones go first, by severity. One failed block in a
 //     million, at 3% loss or more. A lone packet gets 3 repairs.
@@ -82,5 +83,5 @@
 // metered. HQ's are the byte 1.
 // Without both, a connection has one path. Path n, from 0, has the connection's id plus n, and its
 // own packet numbers and acknowledgements. Beyond the first, its secrets are expanded from the
-// connection's with the label windsnap path n.
+// connection's with the label "windsnap path n".
 package satlink

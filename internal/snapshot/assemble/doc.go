@@ -14,9 +14,8 @@
 // # A loss at a window's ends
 //
 // Inside the window, sequence numbers show every loss. At its ends there is no number on the far
-// side, unless
-// HQ also has the next sample beyond, so only the silence can show one. For MQTT and line protocol
-// the farm has both sides, and notes a silence that runs over an end, or a sample just beyond it.
+// side, unless HQ also has the next sample beyond, so only the silence can show one. For MQTT and
+// line protocol the farm has both sides, and notes a silence that runs over an end, or a sample just beyond it.
 // On the batch protocol it notes numbers that jump across an end, and the record lists that as
 // sequence_gap. A jump that shows only after the record was saved makes a new revision.
 //
