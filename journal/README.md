@@ -108,6 +108,7 @@ Release 0.1.0 kept samples in memory, and never judged a span twice. These say w
 | [trends](trends.md) | How are ten-minute values kept exact, cheaply, for two years? |
 | [event-log](event-log.md) | How does each change of a code reach headquarters, and how is a year of them searched? |
 | [manual](manual.md) | How are the API's description and the settings page kept true? |
+| [shorter-manual](shorter-manual.md) | What did cutting the manual lose, and can a newcomer find the code by it? |
 
 ## Testing and measuring
 
