@@ -240,7 +240,10 @@ func TestAnExportOfThePreviousReleaseVerifiesAsItDid(t *testing.T) {
 		return string(out)
 	}
 	says(previous, "export", f.firstOf(curve, complete).ID, "--output", path)
-	if then, now := says(previous, "verify", path), says(today, "verify", path); then != now {
+	// Today's program adds one line: that it was given no certificate.
+	const origin = "Origin      NOT CHECKED. Without --certificate this proves no origin: anybody could have made or changed these files.\n"
+	then, now := says(previous, "verify", path), says(today, "verify", path)
+	if before, after, found := strings.Cut(now, origin); !found || before+after != then {
 		f.Errorf("it said:\n%s\nand now says:\n%s", then, now)
 	}
 }
