@@ -195,6 +195,10 @@ type AlertSearch struct {
 	State, Standing        string
 	Active, Acked, Shelved *bool
 	NoVerdict              bool
+	Verdict                string
+	Code                   *int // The state or alarm code that raised the alert.
+	Component              string
+	Words                  string // Each is part of the rule's name or message, the sensor's name, the code's word or a note.
 	ByHand                 bool   // Snapshots by hand, in place of alerts.
 	Linked                 bool   // Linked snapshots, likewise.
 	Reason                 string // Those with one reason, likewise.
@@ -203,8 +207,12 @@ type AlertSearch struct {
 
 func (s AlertSearch) search(more ...any) url.Values {
 	if s.NoVerdict {
-		more = append(more, "verdict", "none")
+		s.Verdict = "none"
 	}
+	if s.Code != nil {
+		more = append(more, "code", fmt.Sprint(*s.Code))
+	}
+	more = append(more, "verdict", s.Verdict, "component", s.Component, "words", s.Words)
 	if s.ByHand {
 		more = append(more, "by_hand", true)
 	}
@@ -231,6 +239,11 @@ func (a *API) Alerts(ctx context.Context, s AlertSearch) ([]api.Alert, error) {
 			return alerts, nil
 		}
 	}
+}
+
+// CountAlerts counts a search's alerts by turbine and by code: the newest Limit of them, or 20,000.
+func (a *API) CountAlerts(ctx context.Context, s AlertSearch) (api.AlertCounts, error) {
+	return apiGet[api.AlertCounts](ctx, a, "/alerts/counts", s.search("limit", s.Limit))
 }
 
 // TakeSnapshot asks for a snapshot by hand. It gives a request with no Key one of its own, so that

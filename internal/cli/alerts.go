@@ -21,7 +21,7 @@ const floodSize = 10
 
 func alertsCommand() *cobra.Command {
 	return group("alerts", "List, watch and handle alerts",
-		alertsList(), alertsWatch(), alertsCourse(), alertsShelve(),
+		alertsList(), alertsCount(), alertsWatch(), alertsCourse(), alertsShelve(),
 		alertsAction("ack", "Acknowledge alerts, or all of a snapshot's", "Acknowledged", (*client.API).Acknowledge),
 		alertsAction("clear", "Clear alerts by hand, or all of a snapshot's", "Cleared", (*client.API).Clear),
 		Command("shelves", "List what is shelved", cobra.NoArgs, listShelves),
@@ -181,6 +181,8 @@ func status(a *api.Alert) string {
 type searchFlags struct {
 	filterFlags
 	since, until, state, standing string
+	verdict, component, words     string
+	code                          int
 	active, unacked, noVerdict    bool
 }
 
@@ -193,10 +195,19 @@ func (f *searchFlags) attach(cmd *cobra.Command) {
 	cmd.Flags().BoolVar(&f.active, "active", false, "only those that have not cleared")
 	cmd.Flags().BoolVar(&f.unacked, "unacked", false, "only those that nobody has acknowledged")
 	cmd.Flags().BoolVar(&f.noVerdict, "no-verdict", false, "only those that have no verdict")
+	cmd.Flags().StringVar(&f.verdict, "verdict", "", "only those with this `verdict`: "+strings.Join(api.Verdicts(), ", "))
+	cmd.MarkFlagsMutuallyExclusive("verdict", "no-verdict")
+	cmd.Flags().IntVar(&f.code, "code", 0, "only those that this state or alarm `code` raised")
+	cmd.Flags().StringVar(&f.component, "component", "", "only those on the sensors of this `component`, such as gearbox")
+	cmd.Flags().StringVar(&f.words, "words", "", "only those with all these `words` in the rule's name or message, the sensor's name, the code's word or a note")
 }
 
 func (f *searchFlags) search(s *Session) (search client.AlertSearch, err error) {
 	search.State, search.Standing, search.NoVerdict = f.state, f.standing, f.noVerdict
+	search.Verdict, search.Component, search.Words = f.verdict, f.component, f.words
+	if s.cmd.Flags().Changed("code") {
+		search.Code = &f.code
+	}
 	if search.AlertFilter, err = f.filter(s); err != nil {
 		return search, err
 	}

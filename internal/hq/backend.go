@@ -58,11 +58,7 @@ func (h *HQ) Alert(_ context.Context, id records.AlertID) (model.Alert, error) {
 
 // Alerts searches the alerts.
 func (h *HQ) Alerts(ctx context.Context, q model.Query) ([]model.Alert, error) {
-	alerts, err := index.Search(ctx, h.archive, q)
-	for i := range alerts {
-		alerts[i] = h.reviewed(alerts[i])
-	}
-	return alerts, err
+	return h.known().Search(ctx, h.archive, q)
 }
 
 // Act records people's handling of a farm's alerts. It shows here at once, and goes to

@@ -77,7 +77,8 @@ func (h *HQ) lead(away sample.Time) (resign func()) {
 	var work sync.WaitGroup
 	work.Go(func() { h.judgeWhileLeading(ctx) })
 	work.Go(func() { h.tidy(ctx) })
-	work.Go(func() { h.listUnjudged(ctx) })
+	work.Go(func() { h.listBacklog(ctx, index.Unjudged, func() bool { return !h.archive.Outdated() }) })
+	work.Go(func() { h.listBacklog(ctx, index.Subjects, h.archive.Upgraded) })
 	work.Go(func() { h.tendConfig(ctx) })
 	work.Go(func() { h.followLinks(ctx, away) })
 	work.Go(func() { h.followShelves(ctx) })
@@ -119,14 +120,14 @@ func (h *HQ) tendConfig(ctx context.Context) {
 	}
 }
 
-// listUnjudged fills that list, once no machine of an earlier release can add to the archive. What fails is tried again.
-func (h *HQ) listUnjudged(ctx context.Context) {
+// listBacklog fills some lists, once no machine of a release that lacks them can add to the archive. What fails is tried again.
+func (h *HQ) listBacklog(ctx context.Context, backlog index.Backlog, isFinal func() bool) {
 	for isDone, pause := false, time.Minute; !isDone && chans.Sleep(ctx, pause); {
 		step := func(b *archive.Batch) (err error) {
-			isDone, err = index.ListUnjudged(h.archive, b)
+			isDone, err = backlog.List(h.archive, b)
 			return err
 		}
-		if pause = watchEvery; h.archive.Outdated() || h.update(ctx, step) != nil {
+		if pause = watchEvery; !isFinal() || h.update(ctx, step) != nil {
 			isDone, pause = false, time.Minute
 		}
 	}

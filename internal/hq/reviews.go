@@ -73,13 +73,7 @@ func (h *HQ) reviewRow(b *archive.Batch, id records.AlertID, change func(model.R
 	return &after, nil
 }
 
-// reviewed gives an alert that has no review of its own the one that 0.1.0 stored for its snapshot.
-func (h *HQ) reviewed(a model.Alert) model.Alert {
-	if v := h.view(); v != nil && a.Review == (model.Review{}) {
-		a.Review = v.snapshotReviews[a.Snapshot]
-	}
-	return a
-}
+func (h *HQ) reviewed(a model.Alert) model.Alert { return h.known().Reviewed(a) }
 
 func (h *HQ) readSnapshotReviews(v *view) error {
 	reviews, err := index.All[model.Review](h.archive, index.Reviews.Range())

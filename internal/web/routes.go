@@ -62,6 +62,7 @@ func (s *Server) routes() []Route {
 		s.withQuery("GET /rules/{rule}/probe", api.Viewer, s.rules.Probe),
 
 		{"GET " + api.Prefix + "/alerts", api.Viewer, s.Stream(s.alerts.ListAlerts)},
+		s.withQuery("GET /alerts/counts", api.Viewer, s.alerts.CountAlerts),
 		s.v1("GET /alerts/{alert}", api.Viewer, s.alerts.ShowAlert),
 		s.v1("GET /alerts/{alert}/catalog", api.Viewer, s.Costly(s.alerts.ShowCatalog)),
 		s.v1("GET /alerts/{alert}/course", api.Viewer, s.alerts.ShowCourse),

@@ -12,7 +12,8 @@ import (
 func ByFarm(from Reader, list Term) (map[int][]records.AlertID, error) {
 	ids := map[int][]records.AlertID{}
 	return ids, from.Scan(archive.Prefix(list.prefix()), func(key, value []byte) bool {
-		farm := decodeFacts(value)[0]
+		f, _ := decodeFacts(value)
+		farm := f[farmFact]
 		ids[farm] = append(ids[farm], positionOf(key).ID)
 		return true
 	})

@@ -22,7 +22,7 @@ type Table byte
 const (
 	Alerts     Table = 'a' // id: Row.
 	Lists      Table = 'l' // term, time, id: the facts that never change.
-	Listed     Table = 'U' // How far the list of unjudged alerts has been filled.
+	Listed     Table = 'U' // How far each Backlog has been listed.
 	Sheets     Table = 's' // end of its span, digest: a Blob of a picture.Sheet.
 	Deriveds   Table = 'd' // alert id, digest: a Blob of a picture.Derived.
 	Reviews    Table = 'v' // snapshot: listing.Review. Only 0.1.0 wrote these; now each Row has its own.

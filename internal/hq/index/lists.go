@@ -39,6 +39,7 @@ var (
 	provisional = Term{kind: 'v'}
 	withdrawn   = Term{kind: 'w'}
 	unjudged    = Term{kind: 'j'}
+	noted       = Term{kind: 'N'}
 	severe      = Term{kind: '2'}
 	critical    = Term{kind: '3'}
 )
@@ -56,6 +57,8 @@ func ofTurbine(turbine int) Term     { return Term{kind: 't', a: turbine} }
 func ofRule(rule int) Term           { return Term{kind: 'r', a: rule} }
 func ofFarmRule(farm, rule int) Term { return Term{kind: 'b', a: farm, b: rule} }
 func ofSnapshot(id string) Term      { return Term{kind: 's', a: len(id), name: id} }
+func ofVerdict(v string) Term        { return Term{kind: 'V', a: len(v), name: v} }
+func ofValue(whole int) Term         { return Term{kind: 'C', a: whole} }
 
 // inFacts reports whether any entry's facts tell if its alert is in the list.
 func (t Term) inFacts() bool { return strings.IndexByte("*ftrb23", t.kind) >= 0 }
@@ -103,15 +106,40 @@ func appendTerms(out []Term, r *Row) []Term {
 	add(a.Severity >= plan.Alert, severe)
 	add(a.Severity >= plan.Critical, critical)
 	add(a.ByHand != nil, ByHand)
+	add(a.Review.Verdict != "", ofVerdict(a.Review.Verdict))
+	add(a.NoteText() != "", noted)
+	whole, isWhole := a.WholeValue()
+	add(isWhole, ofValue(whole))
 	add(len(r.Revisions) > 1, Revised(a.Farm))
 	add(r.WaitsForFarm(), WithActions(a.Farm))
 	return out
 }
 
-// facts is the value of a list's entry: farm, turbine, rule and severity.
-type facts [4]int
+// facts is the value of a list's entry. In the list of alerts that have notes, those follow.
+type facts [5]int
 
-func factsOf(a *records.Alert) facts { return facts{a.Farm, a.Key.Turbine, a.Rule, int(a.Severity)} }
+const (
+	farmFact = iota
+	turbineFact
+	ruleFact
+	severityFact
+	kindFact
+)
+
+// The values of kindFact. Releases before 0.6.0 left it out.
+const (
+	kindUnknown = iota
+	kindMerged
+	firstKind
+)
+
+func factsOf(a *records.Alert) facts {
+	f := facts{a.Farm, a.Key.Turbine, a.Rule, int(a.Severity), kindMerged}
+	if a.Key.Sensor > 0 {
+		f[kindFact] = firstKind + int(a.Key.Kind)
+	}
+	return f
+}
 
 func (f facts) encode() []byte {
 	out := make([]byte, 0, 8)
@@ -121,10 +149,16 @@ func (f facts) encode() []byte {
 	return out
 }
 
-func decodeFacts(data []byte) (f facts) {
+func decodeFacts(data []byte) (f facts, notes []byte) {
 	for i := range f {
 		n, size := binary.Uvarint(data)
 		f[i], data = int(n), data[max(size, 0):]
 	}
-	return f
+	return f, data
+}
+
+// notedValue is a row's entry in the list of alerts that have notes.
+func notedValue(r *Row) []byte {
+	a := r.View()
+	return append(factsOf(&r.Alert).encode(), a.NoteText()...)
 }

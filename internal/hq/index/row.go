@@ -158,7 +158,11 @@ func PutRow(b *archive.Batch, before Record[Row], after *Row) {
 	}
 	var value []byte
 	for _, t := range is {
-		if !slices.Contains(was, t) {
+		if t == noted {
+			if notes := notedValue(after); before.Value == nil || !bytes.Equal(notes, notedValue(before.Value)) {
+				b.Set = append(b.Set, archive.Pair{Key: t.key(at), Value: notes})
+			}
+		} else if !slices.Contains(was, t) {
 			if value == nil {
 				value = factsOf(&row.Alert).encode()
 			}

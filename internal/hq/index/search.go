@@ -6,9 +6,7 @@ import (
 	"math"
 	"slices"
 
-	"github.com/windsnap/windsnap/api"
 	"github.com/windsnap/windsnap/internal/hq/archive"
-	"github.com/windsnap/windsnap/internal/rule/plan"
 	"github.com/windsnap/windsnap/internal/sample"
 	"github.com/windsnap/windsnap/internal/snapshot/listing"
 	"github.com/windsnap/windsnap/internal/snapshot/records"
@@ -21,21 +19,24 @@ const (
 	rowCost = 64
 	// The lists race in one of so many rounds.
 	raceEvery = 16
+	// A condition's lists share its round. Few of them use their whole share, so each may have more.
+	sharesOverlap, leastShare = 4, 16
 )
 
-// Search returns what q.Select would, given every alert.
-//
-// Each of the query's conditions names a list that holds all the answers. Now and then
-// they race, and the one that gets furthest back in time supplies the candidates. So a search
-// costs a small multiple of the sparsest list's length, and needs no statistics to find it.
+// Search is Known.Search for a query that has no Subject or Verdict.
 func Search(ctx context.Context, from Reader, q listing.Query) ([]listing.Alert, error) {
-	s := search{from: from, query: &q, lists: listsFor(&q), cursor: listing.Position{Time: math.MaxInt64}}
-	if q.Standing == records.Unjudged {
-		if isListed, err := hasListedUnjudged(from); err != nil {
-			return nil, err
-		} else if isListed {
-			s.lists = append(s.lists, unjudged)
-		}
+	return new(Known).Search(ctx, from, q)
+}
+
+// Search returns what q.Select would, given every alert that q.Subject has.
+//
+// Each of the query's conditions names lists that hold all the answers. Now and then
+// they race, and the one that gets furthest back in time supplies the candidates. So a search
+// costs a small multiple of the sparsest condition's length, and needs no statistics to find it.
+func (k *Known) Search(ctx context.Context, from Reader, q listing.Query) (out []listing.Alert, err error) {
+	s := search{from: from, query: &q, cursor: listing.Position{Time: math.MaxInt64}}
+	if s.met, s.unmet, err = k.conditionsFor(from, &q); err != nil {
+		return nil, err
 	}
 	if q.Until != 0 {
 		s.cursor.Time = min(max(q.Until, 0), sample.Forever) + 1
@@ -43,7 +44,6 @@ func Search(ctx context.Context, from Reader, q listing.Query) ([]listing.Alert,
 	if q.Before.Time > 0 && q.Before.Compare(s.cursor) < 0 {
 		s.cursor = q.Before
 	}
-	var out []listing.Alert
 	oldest := listing.Position{Time: max(q.Since, 0)}
 	for size := firstRound; s.cursor.Compare(oldest) > 0; size = min(2*size, longestRound) {
 		candidates, err := s.round(oldest, size)
@@ -58,7 +58,7 @@ func Search(ctx context.Context, from Reader, q listing.Query) ([]listing.Alert,
 			if row.Value == nil { // Retention has just deleted it.
 				continue
 			}
-			if a := row.Value.View(); q.Match(&a) {
+			if a := k.Reviewed(row.Value.View()); q.Match(&a) && q.Has(&a, k.RuleOf) {
 				if out = append(out, a); len(out) == q.Limit {
 					return out, nil
 				}
@@ -69,101 +69,108 @@ func Search(ctx context.Context, from Reader, q listing.Query) ([]listing.Alert,
 }
 
 type search struct {
-	from   Reader
-	query  *listing.Query
-	lists  []Term
-	cursor listing.Position // All that is left to search sorts below it.
-	rounds int
-	winner Term // Of the last race.
+	from       Reader
+	query      *listing.Query
+	met, unmet []condition
+	cursor     listing.Position // All that is left to search sorts below it.
+	rounds     int
+	winner     int // Of the last race, in met.
 }
 
-// stretch is a list's entries that pass the query's facts, from the cursor back to reached.
+type entry struct {
+	listing.Position
+	facts facts
+}
+
+// stretch is some lists' entries that pass the query's facts, from the cursor back to reached.
 type stretch struct {
-	list    Term
-	entries []listing.Position
+	entries []entry
 	reached listing.Position
 }
 
-// scan passes over up to size entries, from the cursor back to oldest.
-func (s *search) scan(list Term, oldest listing.Position, size int) (stretch, error) {
-	out := stretch{list: list, reached: oldest}
-	err := s.from.ScanBack(archive.Range{From: list.key(oldest), To: list.key(s.cursor)}, func(key, value []byte) bool {
-		if decodeFacts(value).match(s.query) {
-			out.entries = append(out.entries, positionOf(key))
+func (s *stretch) has(at listing.Position) bool {
+	_, found := slices.BinarySearchFunc(s.entries, at, func(e entry, at listing.Position) int { return at.Compare(e.Position) })
+	return found
+}
+
+// scan passes over about size entries of a condition's lists, from the cursor back to oldest.
+func (s *search) scan(c *condition, lists []Term, oldest listing.Position, size int) (stretch, error) {
+	out := stretch{reached: oldest}
+	for _, list := range lists {
+		left := min(size, max(leastShare, sharesOverlap*size/len(lists)))
+		err := s.from.ScanBack(archive.Range{From: list.key(out.reached), To: list.key(s.cursor)}, func(key, value []byte) bool {
+			if f, notes := decodeFacts(value); s.passes(f) && c.holds(list, f, notes) {
+				out.entries = append(out.entries, entry{positionOf(key), f})
+			}
+			if left--; left == 0 {
+				out.reached = positionOf(key)
+			}
+			return left > 0
+		})
+		if err != nil {
+			return out, err
 		}
-		if size--; size == 0 {
-			out.reached = positionOf(key)
-		}
-		return size > 0
-	})
-	return out, err
+	}
+	if len(lists) > 1 {
+		out.entries = slices.DeleteFunc(out.entries, func(e entry) bool { return e.Compare(out.reached) < 0 })
+		slices.SortFunc(out.entries, func(a, b entry) int { return b.Compare(a.Position) })
+		out.entries = slices.CompactFunc(out.entries, func(a, b entry) bool { return a.Position == b.Position })
+	}
+	return out, nil
 }
 
 // round moves the cursor back, and returns the alerts on the way whose rows are worth reading.
-func (s *search) round(oldest listing.Position, size int) ([]listing.Position, error) {
-	best := stretch{reached: s.cursor}
-	for i := 0; i < len(s.lists) && best.reached != oldest; i++ {
-		if s.rounds%raceEvery != 0 && s.lists[i] != s.winner {
+func (s *search) round(oldest listing.Position, size int) (candidates []entry, err error) {
+	best, isRace := stretch{reached: s.cursor}, s.rounds%raceEvery == 0
+	for i := 0; i < len(s.met) && best.reached != oldest; i++ {
+		if !isRace && i != s.winner {
 			continue
 		}
-		next, err := s.scan(s.lists[i], oldest, size)
+		next, err := s.scan(&s.met[i], s.met[i].lists(s.query), oldest, size)
 		if err != nil {
 			return nil, err
 		}
 		if next.reached.Compare(best.reached) < 0 {
-			best = next
+			best, s.winner = next, i
 		}
 	}
-	s.rounds, s.winner = s.rounds+1, best.list
-	candidates := best.entries
-	for _, list := range s.lists {
-		if list == best.list || list.inFacts() || len(candidates) == 0 {
-			continue
+	candidates = best.entries
+	for i := range slices.Backward(s.met) { // The later ones have the shorter lists, as a rule.
+		if c := &s.met[i]; i != s.winner && err == nil && (c.sources != nil || !c.terms[0].inFacts()) {
+			candidates, err = s.sift(candidates, c, true)
 		}
-		other, err := s.scan(list, candidates[len(candidates)-1], rowCost*len(candidates))
-		if err != nil {
-			return nil, err
-		}
-		candidates = slices.DeleteFunc(candidates, func(at listing.Position) bool {
-			_, listed := slices.BinarySearchFunc(other.entries, at, func(a, b listing.Position) int { return b.Compare(a) })
-			return !listed && at.Compare(other.reached) >= 0
-		})
 	}
-	s.cursor = best.reached
-	return candidates, nil
+	for i := 0; i < len(s.unmet) && err == nil; i++ {
+		candidates, err = s.sift(candidates, &s.unmet[i], false)
+	}
+	s.rounds, s.cursor = s.rounds+1, best.reached
+	return candidates, err
 }
 
-func (f facts) match(q *listing.Query) bool {
-	return (q.Farm == 0 || q.Farm == f[0]) && (q.Turbine == 0 || q.Turbine == f[1]) &&
-		(q.Rule == 0 || q.Rule == f[2]) && f[3] >= int(q.Severity)
-}
-
-func listsFor(q *listing.Query) []Term {
-	var out []Term
-	add := func(wanted bool, t Term) {
-		if wanted {
-			out = append(out, t)
+// sift drops the candidates that a condition's lists rule out, as far as that is cheaper than to read their rows.
+func (s *search) sift(candidates []entry, c *condition, isMet bool) ([]entry, error) {
+	doubtful, oldest := 0, s.cursor
+	for _, e := range candidates {
+		if !c.hasSource(e.facts) {
+			doubtful, oldest = doubtful+1, e.Position
 		}
 	}
-	is := func(have *bool, want bool) bool { return have != nil && *have == want }
-	add(q.Snapshot != "" || q.State == api.Pending, ofSnapshot(q.Snapshot))
-	add(q.ByHand, ByHand)
-	add(q.State == api.Collecting, Open)
-	add(q.State == api.Partial, partial)
-	add(is(q.Active, true), Active)
-	add(is(q.Shelved, true), shelved)
-	add(q.Standing == records.Provisional, provisional)
-	add(q.Standing == records.Withdrawn, withdrawn)
-	add(q.Turbine != 0, ofTurbine(q.Turbine))
-	add(q.Farm != 0 && q.Rule != 0, ofFarmRule(q.Farm, q.Rule))
-	add(q.Farm == 0 && q.Rule != 0, ofRule(q.Rule))
-	add(q.Farm != 0 && q.Rule == 0, OfFarm(q.Farm))
-	add(q.Severity == plan.Alert, severe)
-	add(q.Severity == plan.Critical, critical)
-	add(is(q.Acked, true), acked)
-	add(is(q.Acked, false), unacked)
-	add(len(out) == 0, Every)
-	return out
+	if doubtful == 0 || doubtful < len(c.terms) { // To open a list costs about as much as to read a row.
+		return candidates, nil
+	}
+	listed, err := s.scan(c, c.terms, oldest, rowCost*doubtful)
+	return slices.DeleteFunc(candidates, func(e entry) bool {
+		if c.hasSource(e.facts) || listed.has(e.Position) {
+			return !isMet
+		}
+		return isMet && e.Compare(listed.reached) >= 0
+	}), err
+}
+
+func (s *search) passes(f facts) bool {
+	q := s.query
+	return (q.Farm == 0 || q.Farm == f[farmFact]) && (q.Turbine == 0 || q.Turbine == f[turbineFact]) &&
+		(q.Rule == 0 || q.Rule == f[ruleFact]) && f[severityFact] >= int(q.Severity)
 }
 
 // Each visits the rows of a list up to a time, oldest first, a page at a time. No

@@ -25,9 +25,10 @@ import (
 )
 
 var (
-	stored = flag.Int("alerts", 200_000, "how many alerts BenchmarkSearch stores")
-	farms  = flag.Int("farms", 14, "how many farms they are of")
-	folder = flag.String("folder", "", "where it keeps them, for later runs with -alerts 0")
+	stored   = flag.Int("alerts", 200_000, "how many alerts BenchmarkSearch stores")
+	farms    = flag.Int("farms", 14, "how many farms they are of")
+	subjects = flag.Bool("subjects", true, "whether it also searches by verdict, code, component and words")
+	folder   = flag.String("folder", "", "where it keeps them, for later runs with -alerts 0")
 )
 
 const (
@@ -79,6 +80,7 @@ func row(rng *rand.Rand, at sample.Time, rare int) *index.Row {
 	default:
 		r.Revisions = []index.Revision{{State: records.Complete, Saved: at}}
 	}
+	giveSubject(rng, r, min(rare, 50))
 	return r
 }
 
@@ -164,6 +166,7 @@ func TestSearchAgreesWithLookingAtEveryAlert(t *testing.T) {
 func BenchmarkSearch(b *testing.B) {
 	const batch, people = 2000, 50
 	a := open(b, vfs.Default, cmp.Or(*folder, b.TempDir()))
+	listSubjects(b, a)
 	var writers errgroup.Group
 	writers.SetLimit(4)
 	for from := 0; from < *stored; from += batch {
@@ -188,8 +191,12 @@ func BenchmarkSearch(b *testing.B) {
 			users.Go(func() {
 				rng := rand.New(rand.NewPCG(round, person))
 				time.Sleep(time.Duration(rng.Int64N(int64(time.Second))))
-				q, began := query(rng), time.Now()
-				if _, err := index.Search(b.Context(), a, q); err != nil {
+				q := query(rng)
+				if *subjects {
+					askSubject(rng, &q)
+				}
+				began := time.Now()
+				if _, err := fleet.known().Search(b.Context(), a, q); err != nil {
 					b.Error(err)
 				}
 				took := time.Since(began)

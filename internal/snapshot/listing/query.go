@@ -48,6 +48,8 @@ type Query struct {
 	Standing               records.Standing
 	Active, Acked, Shelved *bool
 	NoVerdict              bool
+	Verdict                string
+	Subject
 	// ByHand selects snapshots by hand, in place of alerts. A search for one snapshot finds either.
 	ByHand bool
 	// Linked, with ByHand, selects the linked snapshots among those, or the others.
@@ -87,6 +89,7 @@ func (q *Query) Match(a *Alert) bool {
 		a.Severity >= q.Severity && (q.Since == 0 || a.Time >= q.Since) && (q.Until == 0 || a.Time <= q.Until) &&
 		(q.State == "" || q.State == a.ShownState()) && (q.Standing == "" || q.Standing == a.Stands()) &&
 		is(q.Active, a.Cleared == 0) && is(q.Acked, a.Ack != nil) && is(q.Shelved, a.Shelved) && is(q.Linked, a.IsLinked()) && (!q.NoVerdict || a.Review.Verdict == "") &&
+		(q.Verdict == "" || q.Verdict == a.Review.Verdict) &&
 		(q.Before.Time == 0 || a.Time < q.Before.Time || a.Time == q.Before.Time && a.ID() < q.Before.ID)
 }
 

@@ -179,7 +179,10 @@ func SearchOf(p *serve.Params) model.Query {
 	_, q.Until = p.Period("until")
 	q.Standing = records.Standing(p.Choice("standing", api.Provisional, api.Confirmed, api.Withdrawn, api.Unjudged))
 	q.State = p.Choice("state", api.Pending, api.Collecting, api.Partial, api.Complete)
-	q.NoVerdict = p.Choice("verdict", "none") != ""
+	if q.Verdict = p.Choice("verdict", append(api.Verdicts(), "none")...); q.Verdict == "none" {
+		q.Verdict, q.NoVerdict = "", true
+	}
+	q.Subject = subjectAsked(p)
 	q.Active, q.Acked, q.Shelved = p.Flag("active"), p.Flag("acked"), p.Flag("shelved")
 	byHand, linked := *cmp.Or(p.Flag("by_hand"), new(bool)), *cmp.Or(p.Flag("linked"), new(bool))
 	if q.ByHand = byHand || linked; byHand != linked {

@@ -175,9 +175,16 @@ func pageOf(p *serve.Params) model.Query {
 func (s *Server) ListAlerts(c *serve.Call) error {
 	const opening = `{"alerts":[`
 	p := c.Params()
-	q := pageOf(p)
+	q, before := pageOf(p), p.Text("before")
 	if err := p.Done(); err != nil {
 		return err
+	}
+	if before != "" && q.Before.Time == 0 {
+		a, err := s.FindAlert(c, before)
+		if err != nil {
+			return err
+		}
+		q.Before, q.Until = model.Position{Time: a.Time, ID: a.ID()}, min(cmp.Or(q.Until, a.Time), a.Time)
 	}
 	leave, err := s.Listing.Enter(c)
 	if err != nil {

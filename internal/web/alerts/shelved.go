@@ -26,13 +26,16 @@ func (s *Server) IsShelved(a *model.Alert) bool {
 
 // Search returns the alerts that a query selects.
 func (s *Server) Search(ctx context.Context, q model.Query) ([]model.Alert, error) {
-	if s.HQ != nil || q.Shelved == nil {
+	if err := s.checkComponent(q.Component); err != nil {
+		return nil, err
+	}
+	if s.HQ != nil || q.Shelved == nil && q.TakesAnySubject() {
 		return s.Backend.Alerts(ctx, q)
 	}
 	wider := q
 	wider.Shelved, wider.Limit = nil, 0
 	alerts, err := s.Backend.Alerts(ctx, wider)
-	alerts = slices.Clone(alerts)
+	alerts = slices.DeleteFunc(slices.Clone(alerts), func(a model.Alert) bool { return !q.Has(&a, s.Backend.RuleOf) })
 	for i := range alerts {
 		alerts[i].Shelved = s.IsShelved(&alerts[i])
 	}

@@ -140,7 +140,8 @@ func (b *Backend) Alert(_ context.Context, id records.AlertID) (model.Alert, err
 }
 
 func (b *Backend) Alerts(_ context.Context, q model.Query) ([]model.Alert, error) {
-	return read(b, func(s *State) []model.Alert { return q.Select(maps.Values(s.Alerts)) }), nil
+	all := read(b, func(s *State) []model.Alert { return slices.Collect(maps.Values(s.Alerts)) })
+	return q.Select(slices.Values(slices.DeleteFunc(all, func(a model.Alert) bool { return !q.Has(&a, b.RuleOf) }))), nil
 }
 
 func (b *Backend) Survey(_ context.Context, scope *assemble.Scope) (*assemble.Picture, error) {

@@ -49,7 +49,7 @@ func TestAnEarlierReleasesUnjudgedAlertsAreFoundAndThenListed(t *testing.T) {
 	for isDone := false; !isDone; {
 		wantFound(50)
 		var b archive.Batch
-		isDone = must.Get(index.ListUnjudged(a, &b))
+		isDone = must.Get(index.Unjudged.List(a, &b))
 		must.Get(a.Write(t.Context(), &b))
 	}
 	if store(5000, 5001); wantFound(51) > 52 {
