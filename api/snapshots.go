@@ -7,13 +7,15 @@ type Picture struct {
 	Headline string `json:"headline"`
 	Contents
 	// Unchecked counts the raw streams that Progress and Missing leave out, in a farm's quick answer.
-	Unchecked  int        `json:"unchecked,omitempty"`
-	Trigger    Trigger    `json:"trigger"`
-	Models     []Model    `json:"models"`
-	Derived    []Derived  `json:"derived"`
-	Revisions  []Revision `json:"revisions"` // Only at headquarters.
-	Provenance Provenance `json:"provenance"`
-	Review     *Review    `json:"review,omitempty"`
+	Unchecked int `json:"unchecked,omitempty"`
+	// GridVoltage says that it has some, as a grid report needs. Downloads and exports leave this out.
+	GridVoltage bool       `json:"grid_voltage,omitempty"`
+	Trigger     Trigger    `json:"trigger"`
+	Models      []Model    `json:"models"`
+	Derived     []Derived  `json:"derived"`
+	Revisions   []Revision `json:"revisions"` // Only at headquarters.
+	Provenance  Provenance `json:"provenance"`
+	Review      *Review    `json:"review,omitempty"`
 }
 
 // Snapshot is the status of all the alerts that share a snapshot id.

@@ -30,7 +30,12 @@ type SampleRequest struct {
 
 // OpenSamples returns a download as it is sent, in the format "jsonl" or "binary".
 func (a *API) OpenSamples(ctx context.Context, r SampleRequest, format string) (io.ReadCloser, error) {
-	return a.getSamples(ctx, r, "/samples", "format", format)
+	return a.OpenSamplesAs(ctx, r, format, "")
+}
+
+// OpenSamplesAs also takes the formats "csv" and "excel", which give one table. Its decimal mark may be "comma".
+func (a *API) OpenSamplesAs(ctx context.Context, r SampleRequest, format, decimal string) (io.ReadCloser, error) {
+	return a.getSamples(ctx, r, "/samples", "format", format, "decimal", decimal)
 }
 
 func (a *API) getSamples(ctx context.Context, r SampleRequest, route string, more ...any) (io.ReadCloser, error) {

@@ -15,7 +15,7 @@ type TrendSearch struct {
 	Farm         int
 	Turbines     []string // Numbers or names.
 	Since, Until api.Time
-	Step         string // Such as "1h". It divides a day.
+	Step         string // Such as "1h". One that trends can't have is rounded up.
 }
 
 func (s TrendSearch) query(format string) url.Values {

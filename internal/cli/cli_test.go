@@ -116,7 +116,7 @@ func TestAFloodIsOneRowAndHidesNothingGraver(t *testing.T) {
 	sh.run("export,s1,-o,x.csv", "error:", "name it .zip")
 	sh.run("export", "error:", "write it as")
 	sh.run("export,alerts,--turbine,1,-o,-", "time (UTC),farm", id)
-	sh.run("snapshot,download,s1,-o,x.csv", "error:", ".jsonl")
+	sh.run("snapshot,download,s1,-o,x.parquet", "error:", ".jsonl")
 	sh.run("snapshot,review,latest,--verdict,bad sensor,--hold", "bad sensor, on hold")
 	sh.run("alerts,shelve,--turbine,41,--for,6h,--reason,crew", "Shelved farm 1, turbine 41 until")
 	sh.run("alerts,shelves", "crew")

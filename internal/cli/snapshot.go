@@ -311,30 +311,31 @@ func (f *sampleFlags) find(s *Session) (state string, err error) {
 
 func snapshotDownload() *cobra.Command {
 	var f sampleFlags
-	var format string
+	var format, decimal string
 	cmd := Command("download (ALERT | SNAPSHOT | latest)", "Save every sample, with its sequence number, time and causes", cobra.ExactArgs(1), func(s *Session) error {
 		ext := strings.ToLower(filepath.Ext(f.path))
-		if slices.Contains([]string{".csv", ".parquet", ".cfg", ".xlsx", ".zip"}, ext) {
-			return fmt.Errorf("a download is JSON lines or binary, and not %s: name the file .jsonl or .wsnp, or use \"windsnap export\"", ext)
+		if slices.Contains([]string{".parquet", ".cfg", ".xlsx", ".zip"}, ext) {
+			return fmt.Errorf("a download is JSON lines, binary or one table, and not %s: name the file .jsonl, .wsnp or .csv, or use \"windsnap export\"", ext)
 		}
-		if ext == ".wsnp" {
-			format = cmp.Or(format, "binary")
-		}
-		format = cmp.Or(format, "jsonl")
+		format = cmp.Or(strings.ToLower(format), map[string]string{".wsnp": "binary", ".csv": "csv"}[ext], "jsonl")
 		state, err := f.find(s)
 		if err != nil {
 			return err
 		}
-		body, err := s.OpenSamples(s.Ctx, f.SampleRequest, format)
+		body, err := s.OpenSamplesAs(s.Ctx, f.SampleRequest, format, decimal)
 		if err != nil {
 			return err
 		}
 		defer body.Close()
+		if format == "csv" || format == "excel" {
+			return s.saveSamples(cmp.Or(f.path, filepath.Base(f.Alert+f.Snapshot)+".csv"), body, state, "the column quality")
+		}
 		path := cmp.Or(f.path, filepath.Base(f.Alert+f.Snapshot)+map[string]string{"jsonl": ".jsonl", "binary": ".wsnp"}[format])
 		return s.saveSamples(path, body, state, "the manifest at the start of the file")
 	})
 	f.attach(cmd)
-	cmd.Flags().StringVar(&format, "format", "", "jsonl, or binary, which is some 50 times smaller (default jsonl)")
+	cmd.Flags().StringVar(&format, "format", "", "jsonl; binary, which is some 50 times smaller; or csv or excel, for one table with names and units (default jsonl)")
+	cmd.Flags().StringVar(&decimal, "decimal", "", "`comma` gives a table decimal commas, and semicolons between its cells")
 	return cmd
 }
 

@@ -29,8 +29,8 @@ const (
 
 const (
 	filters  = "farm turbine rule snapshot severity "
-	searches = filters + "since until standing state active acked shelved verdict by_hand linked reason "
-	narrows  = "format stream farm turbine kind component only "
+	searches = filters + "since until standing state active acked shelved verdict code component words by_hand linked reason "
+	narrows  = "format decimal stream farm turbine kind component only "
 )
 
 // operations are called in this order, so some use what earlier ones have made.
@@ -58,8 +58,9 @@ var operations = []operation{
 	{id: "ruleHistory", route: "GET /rules/history", summary: "Who changed which rule", where: atHQ, query: "rule", gives: []api.RuleChange{}},
 	{id: "probeRule", route: "GET /rules/{rule}/probe", summary: "The value at each step now", query: "farm turbine", gives: []api.Probe{}, path: "/rules/1/probe?farm=1&turbine=1"},
 
-	{id: "listAlerts", route: "GET /alerts", summary: "Search alerts, newest first", query: searches + "limit page", gives: api.AlertPage{}},
+	{id: "listAlerts", route: "GET /alerts", summary: "Search alerts, newest first", query: searches + "limit page before", gives: api.AlertPage{}},
 	{id: "gridReport", route: "GET /grid-report", where: atHQ, summary: "Each turbine's dip and trip in a grid event, as a page or with format=json", query: "at format", path: "/grid-report?format=json&at=2027-01-05T12:00:00Z", gives: api.GridReport{}},
+	{id: "countAlerts", route: "GET /alerts/counts", summary: "Count a search's alerts by turbine and by code", query: searches + "limit", gives: api.AlertCounts{}},
 	{id: "exportAlerts", route: "GET /alerts.csv", summary: "Every alert of a search, as CSV", query: searches + "format decimal", media: "text/csv"},
 	{id: "acknowledge", route: "POST /alerts/ack", summary: "Acknowledge alerts", takes: api.Action{}, gives: api.Done{}, body: `{"alerts":["$alert"],"note":"seen"}`},
 	{id: "clear", route: "POST /alerts/clear", summary: "Clear alerts by hand", takes: api.Action{}, gives: api.Done{}, body: `{"snapshot":"s1"}`},
@@ -78,12 +79,12 @@ var operations = []operation{
 	{id: "plot", route: "GET /alerts/{alert}/plot", summary: "Streams thinned for drawing", query: "revision buckets from to stream", gives: []api.Series{}, path: "/alerts/$alert/plot?stream=farm1.turbine1.kind0.sensor2"},
 	{id: "departures", route: "GET /alerts/{alert}/departures", summary: "The streams in the order in which they left their earlier ranges", query: "revision farm turbine clock_error", gives: api.Departures{}, path: "/alerts/$alert/departures"},
 	{id: "extremes", route: "GET /alerts/{alert}/extremes", summary: "The range of each of a turbine's streams", query: "revision farm turbine", gives: []api.Series{}, path: "/alerts/$alert/extremes?farm=1&turbine=1"},
-	{id: "alertSamples", route: "GET /alerts/{alert}/samples", summary: "An alert's raw and derived samples", query: narrows + "revision", media: downloads, path: "/alerts/$alert/samples?kind=0"},
-	{id: "exportAlert", route: "GET /alerts/{alert}/export", summary: "An alert's export", query: narrows + "revision decimal full", media: "application/zip", path: "/alerts/$alert/export?kind=0"},
+	{id: "alertSamples", route: "GET /alerts/{alert}/samples", summary: "An alert's raw and derived samples", query: narrows + "revision from to", media: downloads, path: "/alerts/$alert/samples?kind=0"},
+	{id: "exportAlert", route: "GET /alerts/{alert}/export", summary: "An alert's export", query: narrows + "revision full", media: "application/zip", path: "/alerts/$alert/export?kind=0"},
 	{id: "takeSnapshot", route: "POST /snapshots", summary: "Ask for a snapshot by hand, or for more of one", takes: api.SnapshotRequest{}, gives: api.SnapshotOrder{}, body: `{"turbines":[1],"sensors":"power","before_s":60}`},
 	{id: "showSnapshot", route: "GET /snapshots/{snapshot}", summary: "The status of all the alerts that share a snapshot", gives: api.Snapshot{}, path: "/snapshots/s1"},
-	{id: "snapshotSamples", route: "GET /snapshots/{snapshot}/samples", summary: "A snapshot's raw samples", query: narrows, media: downloads, path: "/snapshots/s1/samples?kind=0&format=binary"},
-	{id: "exportSnapshot", route: "GET /snapshots/{snapshot}/export", summary: "A snapshot's export", query: narrows + "decimal full", media: "application/zip", path: "/snapshots/s1/export?kind=0"},
+	{id: "snapshotSamples", route: "GET /snapshots/{snapshot}/samples", summary: "A snapshot's raw samples", query: narrows + "from to", media: downloads, path: "/snapshots/s1/samples?kind=0&format=binary"},
+	{id: "exportSnapshot", route: "GET /snapshots/{snapshot}/export", summary: "A snapshot's export", query: narrows + "full", media: "application/zip", path: "/snapshots/s1/export?kind=0"},
 	{id: "reviewSnapshot", route: "PATCH /snapshots/{snapshot}/review", summary: "Review all of a snapshot's alerts", where: atHQ, takes: api.ReviewRequest{}, gives: api.Review{}, path: "/snapshots/s1/review", body: `{"verdict":"test"}`},
 
 	{id: "openCase", route: "POST /cases", summary: "Open a case", where: atHQ, takes: api.CaseRequest{}, gives: api.Case{}, body: `{"title":"Hot gearbox","add":["$alert"],"follow":true}`},
@@ -160,7 +161,7 @@ var operations = []operation{
 
 var yesterday = time.Now().UTC().AddDate(0, 0, -1).Format(time.DateOnly)
 
-const downloads = "application/jsonl application/octet-stream"
+const downloads = "application/jsonl application/octet-stream text/csv"
 
 // parameter is a query parameter's JSON type and meaning.
 type parameter struct{ kind, meaning string }
@@ -172,7 +173,8 @@ var parameters = map[string]parameter{
 	"closed":       {"boolean", "The case is closed."},
 	"days":         {"integer", "How far trends and other alerts reach around a case's alerts: 30, and at most 366."},
 	"buckets":      {"integer", "How many equal parts the span is thinned to: 1,000, and at most 4,096."},
-	"code":         {"string", "A number, or the catalogue's word for it. An event is to or from it. It may be repeated."},
+	"before":       {"string", "An alert's id: only those that come after it in the list."},
+	"code":         {"string", "For alerts, the number that raised them. For events, a number or the catalogue's word for it, which they are to or from, and which may be repeated."},
 	"edge":         {"string", "The name of one edge machine."},
 	"except":       {"string", "Sensors to leave out, named as for sensor. It may be repeated."},
 	"component":    {"string", "A component's name."},
@@ -180,7 +182,7 @@ var parameters = map[string]parameter{
 	"at":           {"string", "An instant."},
 	"decimal":      {"string", "point, or comma."},
 	"farm":         {"integer", "A farm's number."},
-	"format":       {"string", "For samples, jsonl or binary. For an export, csv, excel, parquet or comtrade. For alerts, excel or csv. For trends, json, csv, excel or parquet. For events, json, csv or excel. The first is the default."},
+	"format":       {"string", "For samples, jsonl, binary, csv or excel. For an export, csv, excel, parquet or comtrade. For alerts, excel or csv. For trends, json, csv, excel or parquet. For events, json, csv or excel. The first is the default."},
 	"full":         {"boolean", "An export also has reviews, notes, and every farm's layout."},
 	"clock_error":  {"number", "How far apart the clocks of two kinds or turbines may be, in seconds."},
 	"from":         {"number", "The span's start, in seconds from the alert."},
@@ -202,18 +204,18 @@ var parameters = map[string]parameter{
 	"linked":       {"boolean", "Linked snapshots, in place of alerts."},
 	"by_hand":      {"boolean", "Snapshots by hand, in place of alerts."},
 	"shelved":      {"boolean", "A shelf covers it."},
-	"since":        {"string", "An instant, or a day in UTC."},
+	"since":        {"string", "An instant, a day in UTC, or seconds or milliseconds since 1970."},
 	"snapshot":     {"string", "A snapshot's id."},
 	"words":        {"string", "Words that must all be in its texts."},
-	"verdict":      {"string", "none, for those that have no verdict."},
+	"verdict":      {"string", "real fault, bad sensor, bad rule, test, or none for those that have no verdict."},
 	"standing":     {"string", "provisional, confirmed, withdrawn or unjudged."},
 	"state":        {"string", "pending, collecting, partial or complete."},
 	"sensor":       {"string", "A sensor's name or tag, or words for several, such as gearbox temps. It may be repeated."},
-	"step":         {"string", "The length of a row: 10m by default, or a multiple that divides a day, such as 1h or 1d."},
+	"step":         {"string", "The length of a row: 10m by default, or such as 1h, 1d or 1w. One that trends can't have is rounded up."},
 	"stream":       {"string", "A stream's name. It may be repeated."},
 	"to":           {"number", "The span's end, in seconds from the alert."},
 	"turbine":      {"integer", "A turbine's number."},
-	"until":        {"string", "An instant, or a day in UTC."},
+	"until":        {"string", "An instant, a day in UTC, or seconds or milliseconds since 1970."},
 	"version":      {"integer", "Refuse if the rule is no longer at this version."},
 }
 

@@ -70,7 +70,8 @@ func TestTrendsAreHeldToAPersonsFarms(t *testing.T) {
 func TestWrongTrendRequestsAreRefused(t *testing.T) {
 	c, start := withTrends(t)
 	for query, want := range map[string]string{
-		"": "give sensor", "sensor=powr": "power", "sensor=power&step=7m": "step must be", "sensor=power&step=50m": "step must be",
+		"": "give sensor", "sensor=powr": "power", "sensor=power&step=0m": "step must be", "sensor=power&step=400d": "step must be",
+		"sensor=power&step=1.5d": "step must be", "sensor=power&since=20270105": "milliseconds since 1970",
 		"sensor=power&since=1990-01-01": "ten years", "sensor=power&since=2200-01-01": "before until", "sensor=power&turbine=9": "no turbine",
 	} {
 		if got := c.do("GET", api.Prefix+"/trends?"+query, ""); got.status/100 != 4 || !strings.Contains(got.body, want) {

@@ -13,6 +13,9 @@ type Reader func(context.Context, Query, func(*trend.Row) error) error
 
 // Follow is a Read that also gives what each sensor has had under its earlier ids.
 func Follow(ctx context.Context, read Reader, cat *catalog.Catalog, q Query, visit func(*trend.Row) error) error {
+	if q.Step > trend.Day {
+		return q.sumDays(ctx, read, cat, visit)
+	}
 	if cat.OtherIDs(q.Kind) == nil {
 		return read(ctx, q, visit)
 	}
@@ -24,6 +27,26 @@ func Follow(ctx context.Context, read Reader, cat *catalog.Catalog, q Query, vis
 		}
 		if err == nil {
 			err = q.sum(func(cell trend.Cell) ([]trend.Encoded, error) { return trend.Split(nil, rows[cell.Period]) }, visit)
+		}
+		if err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// sumDays is Follow for a Step of several days, which begins at From.
+func (q *Query) sumDays(ctx context.Context, read Reader, cat *catalog.Catalog, visit func(*trend.Row) error) error {
+	var row trend.Row
+	totals, days := map[int]*total{}, *q
+	for days.Step = trend.Day; days.From < q.To; days.From = days.To {
+		days.To = days.From + q.Step
+		err := Follow(ctx, read, cat, days, func(day *trend.Row) error {
+			q.add(totals, day)
+			return nil
+		})
+		if err == nil {
+			err = q.give(totals, days.From, &row, visit)
 		}
 		if err != nil {
 			return err

@@ -16,7 +16,7 @@ type Query struct {
 	Kind     sample.KindID
 	Turbines []int // Rising. Nil is all.
 	Sensors  []int // Nil is all. The others may have no values.
-	// Step divides a day. From and To are multiples of it, and To is left out.
+	// Step divides a day. From and To are multiples of it, and To is left out. Follow also takes whole days, from any midnight.
 	From, To, Step trend.Period
 	// Events asks for rows with their events, at any Step. Each turbine's come in order, and one may have all of the six hours that it begins.
 	Events bool

@@ -9,6 +9,7 @@ import (
 
 	"github.com/windsnap/windsnap/api"
 	"github.com/windsnap/windsnap/internal/base/fair"
+	"github.com/windsnap/windsnap/internal/export"
 	"github.com/windsnap/windsnap/internal/sample"
 	"github.com/windsnap/windsnap/internal/snapshot/assemble"
 	"github.com/windsnap/windsnap/internal/web/model"
@@ -43,7 +44,9 @@ func (s *Server) SnapshotSamples(c *serve.Call) error {
 }
 
 func (s *Server) download(c *serve.Call, p *serve.Params, name string, open func(*api.Manifest) (*assemble.Picture, error)) (err error) {
-	d := download{Call: c, binary: p.Choice("format", "jsonl", "binary") == "binary", filter: streamFilterOf(p)}
+	options := ExportOptionsOf(p, "jsonl", "binary", export.CSV, export.Excel)
+	d := download{Call: c, binary: options.Format == "binary", filter: streamFilterOf(p)}
+	flat := flatOf(p, options)
 	if err := p.Done(); err != nil {
 		return err
 	}
@@ -52,6 +55,9 @@ func (s *Server) download(c *serve.Call, p *serve.Params, name string, open func
 		return err
 	}
 	defer leave()
+	if flat.Job != nil {
+		return s.table(c, flat, d.filter, open)
+	}
 	manifest := api.Manifest{Format: 1}
 	err = s.Compute(c, func() (err error) {
 		d.pic, err = open(&manifest)

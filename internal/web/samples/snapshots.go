@@ -9,6 +9,7 @@ import (
 
 	"github.com/windsnap/windsnap/api"
 	"github.com/windsnap/windsnap/internal/catalog"
+	"github.com/windsnap/windsnap/internal/rule/plan"
 	"github.com/windsnap/windsnap/internal/sample"
 	"github.com/windsnap/windsnap/internal/snapshot/assemble"
 	"github.com/windsnap/windsnap/internal/web/alerts"
@@ -206,7 +207,11 @@ func (s *Server) ShowPicture(c *serve.Call) (any, error) {
 	if err := p.Done(); err != nil {
 		return nil, err
 	}
-	out, _, err := s.tracePicture(c, revision, quick != nil && *quick)
+	out, pic, err := s.tracePicture(c, revision, quick != nil && *quick)
+	if err == nil && pic != nil {
+		isGridVoltage := func(id sample.KindID) bool { return pic.Catalog.Kinds[id].IsGridVoltage() }
+		out.GridVoltage = slices.ContainsFunc(pic.Parts, func(part plan.Part) bool { return slices.ContainsFunc(part.Kinds, isGridVoltage) })
+	}
 	return out, err
 }
 

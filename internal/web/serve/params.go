@@ -82,6 +82,13 @@ func (p *Params) Period(name string) (first, last sample.Time) {
 	if text == "" {
 		return 0, 0
 	}
+	if n, err := strconv.ParseUint(text, 10, 63); err == nil {
+		at := sinceEpoch(n)
+		if at == 0 {
+			p.Refuse(name, "seconds or milliseconds since 1970, or a time such as 2027-01-05T16:00:00Z")
+		}
+		return at, at
+	}
 	var length sample.Time
 	if len(text) == len(time.DateOnly) {
 		text, length = text+"T00:00:00Z", 24*sample.Hour-1
@@ -92,6 +99,18 @@ func (p *Params) Period(name string) (first, last sample.Time) {
 		p.Refuse(name, "a time such as 2027-01-05T16:00:00Z, or a day in UTC such as 2027-01-05")
 	}
 	return sample.Time(t), sample.Time(t) + length
+}
+
+// sinceEpoch reads seconds or milliseconds, which can't be confused from 2001 to 2200. It gives zero outside those years.
+func sinceEpoch(n uint64) sample.Time {
+	const from, to = 978_307_200, 7_258_118_400
+	switch {
+	case from <= n && n < to:
+		return sample.Time(n) * sample.Second
+	case from <= n/1000 && n/1000 < to:
+		return sample.Time(n) * sample.Millisecond
+	}
+	return 0
 }
 
 // Done also refuses a parameter that was never asked for: a misspelt filter must

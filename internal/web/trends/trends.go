@@ -7,7 +7,6 @@ import (
 	"maps"
 	"slices"
 	"strings"
-	"time"
 
 	"github.com/windsnap/windsnap/api"
 	"github.com/windsnap/windsnap/internal/base/fair"
@@ -25,8 +24,8 @@ const (
 	longestSpan = 3660 * trend.Day
 	mostNames   = 100
 	// One turn on a processor gives about rowsATurn, of daysATurn at most.
-	rowsATurn = 4096
-	daysATurn = 32 * trend.Day
+	rowsATurn              = 4096
+	daysATurn trend.Period = 32 * trend.Day
 )
 
 // Server has the routes.
@@ -74,22 +73,17 @@ func (s Server) List(c *serve.Call) error {
 
 // timesOf reads the steps that begin from since on, and before until. One that since falls in counts too.
 func timesOf(p *serve.Params) store.Query {
-	step, err := time.ParseDuration(strings.Replace(cmp.Or(p.Text("step"), "10m"), "1d", "24h", 1))
-	q := store.Query{Step: trend.PeriodOf(sample.Time(step))}
-	if err != nil || q.Step == 0 || q.Step.Start() != sample.Time(step) || trend.Day%q.Step != 0 {
-		p.Refuse("step", "a multiple of ten minutes that divides a day, such as 10m, 1h, 6h or 1d")
-		q.Step = 1
-	}
+	q := store.Query{Step: stepOf(p)}
 	since, _ := p.Period("since")
 	instant, until := p.Period("until")
 	if until = cmp.Or(until, sample.Now()); until == instant {
 		until--
 	}
-	q.To = trend.PeriodOf(until).Floor(q.Step) + q.Step
-	if q.From = trend.PeriodOf(since).Floor(q.Step); since == 0 {
-		q.From = max(0, q.To-usualSpan)
+	q.To = startOfStep(until, q.Step) + q.Step
+	if q.From = startOfStep(since, q.Step); since == 0 {
+		q.From = max(0, q.To-(usualSpan+q.Step-1).Floor(q.Step))
 	}
-	if since > until || q.To-q.From > longestSpan {
+	if since > until || q.From < 0 || q.To-q.From > longestSpan+2*(q.Step-min(q.Step, trend.Day)) {
 		p.Refuse("since", "before until, which is now by default, and by ten years at most")
 	}
 	return q
@@ -174,7 +168,7 @@ func (s Server) sensors(cat *catalog.Catalog, names []string) (map[sample.KindID
 func inTurns(queries []store.Query) iter.Seq[store.Query] {
 	return func(yield func(store.Query) bool) {
 		for _, q := range queries {
-			length := min(daysATurn, q.Step*trend.Period(1+rowsATurn/(1+len(q.Turbines)*len(q.Sensors))))
+			length := min(max(q.Step, daysATurn.Floor(q.Step)), q.Step*trend.Period(1+rowsATurn/(1+len(q.Turbines)*len(q.Sensors))))
 			for end := q.To; q.From < end; q.From = q.To {
 				if q.To = min(end, q.From+length); !yield(q) {
 					return
