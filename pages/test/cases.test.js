@@ -17,7 +17,7 @@ after(() => rmSync(folder, { recursive: true, force: true }));
 /** SHOTS names a folder for pictures of the pages. */
 const shot = (on, name) => process.env.SHOTS && on.screenshot({ path: join(process.env.SHOTS, `${name}.png`), fullPage: name !== "choose" });
 const cases = async () => (await site.api("GET", "/cases")).cases;
-const rowOf = (alert) => page.locator(".alert-row", { has: page.locator(`a[href="/alerts/${alert.id}"]`) });
+const rowOf = (alert) => page.locator(".alert-row", { has: page.locator(`a[href^="/alerts/${alert.id}"]`) });
 
 async function download(name, control) {
   const [saved] = await Promise.all([page.waitForEvent("download"), control.click()]);

@@ -62,7 +62,7 @@ test("a healthy minute, which rang nowhere, is laid over the fault", async () =>
   await page.goto(`${site.hq}/alerts/${course.alert.id}`);
   await shows(page.getByLabel("Lay over"), /UTC · Healthy/);
   await page.getByLabel("Lay over").selectOption(recording.id);
-  await see(/Dashed: the recording/);
+  await see(/Dotted: the recording/);
   await page.goto(`${site.hq}/alerts/${recording.id}`);
   await shows(page.locator("h1"), /turbine 2: recording of rule 2/);
   await page.goto(`${site.hq}/rules/2`);

@@ -67,11 +67,11 @@ test("an earlier alert is laid over a later one, and stays in its address", asyn
   second = await until("the alert", async () => (await alerts("rule=1&turbine=4"))[0]);
   await page.goto(`${site.hq}/alerts/${second.id}`);
   await page.getByLabel("Lay over").selectOption(first.id);
-  await shows(plot("Rotor speed"), /Dashed: the earlier alert/);
+  await shows(plot("Rotor speed"), /Dotted: the earlier alert/);
   await page.waitForURL(/over=/);
   await amend(/\/alerts\?rule=/, (found) => found.alerts.forEach((a) => (a.standing = "withdrawn")));
   await page.reload();
-  await shows(plot("Rotor speed"), /Dashed: the earlier alert/);
+  await shows(plot("Rotor speed"), /Dotted: the earlier alert/);
   await shows(page.getByLabel("Lay over"), /· withdrawn/);
   await page.unrouteAll({ behavior: "ignoreErrors" });
 });
@@ -86,7 +86,7 @@ test("the alerts with no verdict are listed, and opened in turn", async () => {
   await see(/every other alert has a verdict/i);
   await page.goto(`${site.hq}/alerts?rule=1`);
   await shows(page.locator(".alert-row", { hasText: "turbine 4" }), /real fault/);
-  await page.getByLabel("Status").selectOption("No verdict");
+  await page.getByLabel("Verdict").selectOption("No verdict");
   await rows(1);
   await shows(page.locator(".alert-row"), /turbine 2/);
 });

@@ -351,7 +351,7 @@ test("a removed rule can be brought back, and signing out ends the session", asy
   await press("Remove", page.getByRole("dialog"));
   await page.waitForURL(/rules$/);
   await page.getByRole("link", { name: "Alerts", exact: true }).first().click();
-  await page.getByLabel("Rule").selectOption("dip");
+  await page.getByLabel(/^Rule/).selectOption("dip");
   await see("Flood of 192 alerts: dip");
   await rows(1);
   await page.getByRole("link", { name: "Rules", exact: true }).click();

@@ -72,7 +72,11 @@ export function StandingReason({ alert: a }: { alert: Alert }): VNode {
 
 const states = { pending: ["busy", "Starting"], collecting: ["busy", "Collecting"], partial: ["warn", "Partial"], complete: ["good", "Complete"] } as const;
 
-export const SnapshotState = ({ state }: { state: State }): VNode => <span class={`state ${states[state][0]}`}>{states[state][1]}</span>;
+export function SnapshotState({ state, farm }: { state: State; farm?: number }): VNode {
+  const isUnlinked = useSite().fleet?.farms.some((f) => f.id === farm && !f.link_up);
+  const [tone, words] = state === "collecting" && isUnlinked ? ["warn", "Waiting for the link"] : states[state];
+  return <span class={`state ${tone}`}>{words}</span>;
+}
 
 /** Acknowledgements and notes, oldest first. One that was made for several alerts at once comes once. */
 export function notesOf(alerts: Alert[]): Note[] {

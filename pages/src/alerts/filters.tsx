@@ -1,20 +1,21 @@
 // The search above the list of alerts.
 import type { VNode } from "preact";
 import { useLayoutEffect, useRef } from "preact/hooks";
-import { prefix, query } from "../lib/api";
+import { prefix, query, useLoad } from "../lib/api";
 import { Field } from "../lib/parts";
 import { go } from "../lib/router";
 import { useSite } from "../lib/site";
 import { TurbineSelect, type Place } from "../lib/turbines";
-import type { Rule } from "../lib/types";
-import { instant, ruleName } from "../lib/words";
+import type { Catalog, Rule } from "../lib/types";
+import { capital, instant, ruleName } from "../lib/words";
 import { Bell } from "./bell";
 import type { Row } from "./fold";
 import type { Search } from "./live";
+import { verdicts } from "./review";
 
 const statuses = {
   "active=true": "Active", "acked=false": "Not acknowledged", "active=false": "Cleared", "shelved=true": "Shelved",
-  "standing=provisional": "Provisional", "standing=withdrawn": "Withdrawn", "verdict=none": "No verdict",
+  "standing=provisional": "Provisional", "standing=withdrawn": "Withdrawn",
   "state=collecting": "Snapshot collecting", "state=partial": "Snapshot partial", "state=complete": "Snapshot complete",
 };
 
@@ -53,6 +54,23 @@ function Moment({ end, value = "", set }: { end: keyof typeof ends; value?: stri
   );
 }
 
+const typingMs = 300;
+
+/** A box that searches once its typing pauses. It follows the address, except while someone is typing in it. */
+function Typed({ value = "", set, isNumber }: { value?: string; set(value: string): void; isNumber?: boolean }): VNode {
+  const box = useRef<HTMLInputElement>(null), pause = useRef<number>(undefined), latest = useRef(set);
+  latest.current = set;
+  useLayoutEffect(() => {
+    if (document.activeElement !== box.current) box.current!.value = value;
+  }, [value]);
+  useLayoutEffect(() => () => clearTimeout(pause.current), []);
+  const typed = (): void => {
+    clearTimeout(pause.current);
+    pause.current = setTimeout(() => latest.current(box.current!.value), typingMs);
+  };
+  return isNumber ? <input type="number" ref={box} onInput={typed} /> : <input type="search" placeholder="In names and notes" ref={box} onInput={typed} />;
+}
+
 /** The names of rules that are no longer in force, by id. A farm may know one only from its alerts. */
 function removedRules(rules: Rule[], rows: Row[], chosen?: string): [number, string][] {
   const names = new Map<number, string>();
@@ -67,13 +85,15 @@ function removedRules(rules: Rule[], rows: Row[], chosen?: string): [number, str
 
 export function Filters({ search, rules, rows = [], unseen }: { search: Search; rules?: Rule[]; rows?: Row[]; unseen?: Row[] }): VNode {
   const { fleet, farms, atHQ } = useSite();
+  const kinds = useLoad<Catalog>("/catalog").data?.kinds ?? [];
+  const components = [...new Set([...kinds.map((k) => k.component.toLowerCase()), search.component])].filter(Boolean).sort();
   const removed = rules ? removedRules(rules, rows, search.rule) : [];
   const set = (changes: Search) => go(`/alerts${query({ ...search, ...changes })}`, true);
   const bind = (name: string) => ({ value: search[name] ?? "", onInput: (e: Event) => set({ [name]: (e.target as HTMLInputElement).value }) });
   const at = { farm: Number(search.farm) || 0, turbine: Number(search.turbine) || 0 };
   const setTurbine = (to: Place): void => set({ ...(farms.length > 1 && to.farm > 0 && { farm: String(to.farm) }), turbine: String(to.turbine || "") });
   const status = Object.keys(statuses).find((s) => search[s.split("=")[0]] === s.split("=")[1]) ?? "";
-  const setStatus = (s: string) => set({ active: "", acked: "", shelved: "", standing: "", state: "", verdict: "", ...Object.fromEntries(new URLSearchParams(s)) });
+  const setStatus = (s: string) => set({ active: "", acked: "", shelved: "", standing: "", state: "", ...Object.fromEntries(new URLSearchParams(s)) });
   return (
     <div class="filters" role="search">
       {atHQ && <Field label="Farm"><select {...bind("farm")}><option value="">All</option>{fleet?.farms.map((f) => <option value={f.id}>Farm {f.id} {f.name}</option>)}</select></Field>}
@@ -88,11 +108,21 @@ export function Filters({ search, rules, rows = [], unseen }: { search: Search; 
       <Field label="Severity"><select {...bind("severity")}><option value="">All</option><option value="alert">Alert and critical</option><option value="critical">Critical</option></select></Field>
       <Field label="Status">
         <select value={status} onInput={(e) => setStatus(e.currentTarget.value)}>
-          <option value="">All</option>{Object.entries(statuses).filter(([value]) => atHQ || value !== "verdict=none").map(([value, label]) => <option value={value}>{label}</option>)}
+          <option value="">All</option>{Object.entries(statuses).map(([value, label]) => <option value={value}>{label}</option>)}
         </select>
       </Field>
-      <Moment end="since" value={search.since} set={set} />
-      <Moment end="until" value={search.until} set={set} />
+      {atHQ && (
+        <Field label="Verdict">
+          <select {...bind("verdict")}><option value="">All</option><option value="none">No verdict</option>{verdicts.map((v) => <option value={v}>{capital(v)}</option>)}</select>
+        </Field>
+      )}
+      <Field label="Component"><select {...bind("component")}><option value="">All</option>{components.map((c) => <option key={c} value={c}>{capital(c)}</option>)}</select></Field>
+      <Field label="Code"><Typed isNumber value={search.code} set={(code) => set({ code })} /></Field>
+      <Field label="Words"><Typed value={search.words} set={(words) => set({ words })} /></Field>
+      <div class="filters times">
+        <Moment end="since" value={search.since} set={set} />
+        <Moment end="until" value={search.until} set={set} />
+      </div>
       {query(search) && <a class="button" href="/alerts">Reset</a>}
       <span class="buttons last"><Bell unseen={unseen} /><a class="button" href={`${prefix}/alerts.csv${query(search)}`} download>CSV</a></span>
     </div>

@@ -21,22 +21,25 @@ const tests: Record<string, (a: Alert, want: string) => boolean> = {
   state: (a, want) => a.state === want,
   standing: (a, want) => (a.standing ?? "confirmed") === want,
   active: (a, want) => String(a.active) === want,
-  verdict: (a) => !a.review?.verdict,
+  verdict: (a, want) => (a.review?.verdict || "none") === want,
   acked: (a, want) => String(!!a.ack) === want,
   shelved: (a, want) => String(!!a.shelved) === want,
 };
+
+/** It takes an alert's rule and catalogue to tell these, so only the API does. */
+const subjects = ["code", "component", "words"];
 
 /** Reads a typed value as the API does, since both must find the same alerts. */
 function tidy(name: string, typed: string): string {
   const value = typed.trim();
   // A zone's "+" that was not escaped arrives as a space.
   if (name === "since" || name === "until") return value.replaceAll(" ", "+").replace(",", ".");
-  return name === "snapshot" ? value : value.toLowerCase();
+  return name === "snapshot" || name === "words" ? value : value.toLowerCase();
 }
 
 export function searchOf(params: URLSearchParams): Search {
   const tidied = [...params].map(([name, value]) => [name, tidy(name, value)]);
-  const search: Search = Object.fromEntries(tidied.filter(([name, value]) => value && Object.hasOwn(tests, name)));
+  const search: Search = Object.fromEntries(tidied.filter(([name, value]) => value && (Object.hasOwn(tests, name) || subjects.includes(name))));
   // As in the API, a search that ends on a day includes all of it.
   if (/^\d{4}-\d\d-\d\d$/.test(search.until)) search.until += "T23:59:59.999999999Z";
   return search;
@@ -49,6 +52,11 @@ const maxLoad = 20_000;
 const maxHeld = 100_000;
 
 const endOf = (row: Row): number => millis(row.at(-1)!.time);
+
+/** Spans of a day at most that hold some alerts, which are oldest first. */
+function spansOf(alerts: Alert[]): Search[] {
+  return [...Map.groupBy(alerts, (a) => a.time.slice(0, 10)).values()].map((ofDay) => ({ since: ofDay[0].time, until: ofDay.at(-1)!.time }));
+}
 
 export interface Live {
   rows?: Row[];
@@ -73,6 +81,10 @@ class Session {
   private shownFrom = -Infinity;
   /** Alerts that are shown however old they are: the active ones, and those that the feed has told of. */
   private news = new Set<string>();
+  /** If the search has a subject, the alerts that the API has said are of it, and those that have changed since it was asked. */
+  private ofSubject?: Set<string>;
+  private unasked = new Map<string, Alert>();
+  private isAsking = false;
   private loaded = false;
   private problem?: string;
   private redraw?: number;
@@ -80,6 +92,7 @@ class Session {
   started = false;
 
   constructor(private search: Search, private show: (live: Live) => void) {
+    if (subjects.some((name) => search[name])) this.ofSubject = new Set();
     this.feed.onerror = () => this.feed.close();
     this.feed.onmessage = (message) => {
       const { events, problem } = JSON.parse(message.data) as Batch;
@@ -87,7 +100,9 @@ class Session {
       for (const { alert } of events) {
         this.alerts.set(alert.id, alert);
         this.news.add(alert.id);
+        if (this.ofSubject) this.unasked.set(alert.id, alert);
       }
+      this.askOfSubject();
       if (events.length || problem !== this.problem) this.changed();
       this.problem = problem;
       // Searching only once the feed is open leaves no gap between the two.
@@ -111,8 +126,38 @@ class Session {
   }
 
   private rows() {
-    const wanted = Object.entries(this.search);
-    return fold([...this.alerts.values()].filter((a) => wanted.every(([name, want]) => tests[name](a, want))), this.loadedFrom);
+    return fold([...this.alerts.values()].filter((a) => (this.ofSubject?.has(a.id) ?? true) && this.passes(a)), this.loadedFrom);
+  }
+
+  private passes(a: Alert): boolean {
+    for (const name in this.search) if (tests[name]?.(a, this.search[name]) === false) return false;
+    return true;
+  }
+
+  /** Searches the times of the alerts that the feed has told of. The feed's next word brings those that came meanwhile. */
+  private async askOfSubject() {
+    if (this.isAsking || !this.loaded) return;
+    const changed = [...this.unasked.values()].filter((a) => this.passes(a)).sort((a, b) => a.time.localeCompare(b.time));
+    this.unasked.clear();
+    if (!changed.length) return;
+    this.isAsking = true;
+    try {
+      const found = new Set<string>();
+      for (const span of spansOf(changed)) {
+        let page: string | undefined;
+        do {
+          const got = await call<AlertPage>("GET", `/alerts${query({ ...this.search, ...span, limit: maxLoad, page })}`, undefined, this.stop.signal);
+          for (const a of got.alerts) found.add(a.id);
+          page = got.next;
+        } while (page);
+      }
+      for (const { id } of changed) this.ofSubject![found.has(id) ? "add" : "delete"](id);
+      this.changed();
+    } catch {
+      this.feed.close(); // The list then says that it is not live, and begins again.
+    } finally {
+      this.isAsking = false;
+    }
   }
 
   private changed() {
@@ -132,6 +177,7 @@ class Session {
     const got = await call<AlertPage>("GET", `/alerts${query({ ...search, limit, page })}`, undefined, this.stop.signal);
     // What the feed has said is newer, or will be followed by something that is.
     for (const a of got.alerts) if (!this.alerts.has(a.id)) this.alerts.set(a.id, a);
+    for (const a of got.alerts) this.ofSubject?.add(a.id);
     return got;
   }
 

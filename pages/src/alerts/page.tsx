@@ -7,6 +7,7 @@ import { useSite, type Site } from "../lib/site";
 import type { Alert, Rule, Shelf } from "../lib/types";
 import { unwatched } from "../lib/unwatched";
 import { capital, clock, count, instant, numbered, sentence } from "../lib/words";
+import { useCounts } from "./counts";
 import { Filters } from "./filters";
 import { isNews, type Row } from "./fold";
 import { searchOf, useLive, type Search } from "./live";
@@ -72,6 +73,7 @@ export function AlertsPage({ search: params }: { search: URLSearchParams }) {
   const blind = rules?.filter((r) => r.coverage!.watched < r.coverage!.turbines).length ?? 0;
   const partly = rules?.filter((r) => r.coverage!.partly).length ?? 0;
   const onTrial = rules?.filter((r) => r.trial).length ?? 0;
+  const counts = useCounts(search);
   const searching = !!query(search);
   const narrowed = Object.keys(search).some((name) => name !== "farm" && name !== "rule");
   const [opened, setOpened] = useState<string[]>([]);
@@ -91,11 +93,13 @@ export function AlertsPage({ search: params }: { search: URLSearchParams }) {
         {!!shelves.data?.length && <a class="tag plain" href="#shelves">{shelves.data.length} shelved</a>}
         {search.snapshot && <span class="tag plain">Snapshot {search.snapshot}</span>}
         {site.operates && <button class="small" disabled={!rules} onClick={shelve}>Shelve a turbine or rule…</button>}
+        {counts.button}
         <Filters search={search} rules={everyRule} rows={rows} unseen={unseen} />
       </div>
       {deadSince && <p class="banner dead" role="alert"><b>This list is not live.</b> Nothing has been heard since {clock(instant(deadSince))} UTC. Trying again…</p>}
       {problem && !deadSince && <p class="banner dead" role="alert"><b>This list may lack alerts.</b> {sentence(problem)}</p>}
       <Problem error={error} />
+      {counts.card}
       {rows && (
         <div class={deadSince ? "stale" : ""}>
           <List title="Active" rows={rows.filter(ringing)} counts={rings} empty={calmWords(search, site, !!problem || !!deadSince)} {...options} />

@@ -3,13 +3,12 @@ import type { VNode } from "preact";
 import { useState } from "preact/hooks";
 import { query, useLoad } from "../lib/api";
 import { useDraft } from "../lib/drafts";
-import { Conflict, FormDialog, Problem, Tag, Unsaved, useAction } from "../lib/parts";
-import { useSite } from "../lib/site";
+import { Conflict, FormDialog, Tag, Unsaved } from "../lib/parts";
 import type { Alert, AlertPage, Review, Time } from "../lib/types";
 import { capital, count, when } from "../lib/words";
 import { changeAlerts } from "./handling";
 
-const verdicts = ["real fault", "bad sensor", "bad rule", "test"];
+export const verdicts = ["real fault", "bad sensor", "bad rule", "test"];
 const blank = { verdict: "", note: "", hold: false };
 const maxAlerts = 20_000;
 
@@ -42,10 +41,10 @@ export function Reviews({ alerts }: { alerts: Alert[] }): VNode {
   return <>{[...alike.values()].map((same) => <p><Said review={same[0]} /> {alerts.length > 1 && <span class="quiet">({count(same.length)} of {count(alerts.length, "alert")})</span>}</p>)}</>;
 }
 
-interface Reviewing { fields: VNode; ready: boolean; save(): Promise<void> }
+export interface Reviewing { fields: VNode; unsaved: boolean; ready: boolean; choose(verdict: string): void; save(): Promise<void> }
 
 /** refresh fetches the alerts again, after a save or its refusal. */
-function useReview(alerts: Alert[], refresh: () => void): Reviewing {
+export function useReview(alerts: Alert[], refresh: () => void): Reviewing {
   const [draft, setDraft] = useDraft<ReviewDraft>(`/alerts/${alerts[0].id}${alerts.length > 1 ? " flood" : ""}`);
   const [saving, setSaving] = useState(false);
   const newest = newestOf(alerts), common = agreed(alerts);
@@ -64,7 +63,7 @@ function useReview(alerts: Alert[], refresh: () => void): Reviewing {
     }
   };
   const fields = (
-    <div class="stack" inert={saving}>
+    <div class="stack review" inert={saving}>
       {mixed && <div><Reviews alerts={alerts} /><p class="quiet">These alerts differ. What you change here replaces theirs, and the rest stays.</p></div>}
       <div class="joined" role="radiogroup" aria-label="Verdict">
         {["", ...verdicts].map((verdict) => (
@@ -81,7 +80,7 @@ function useReview(alerts: Alert[], refresh: () => void): Reviewing {
       {draft && <Unsaved discard={() => setDraft()} />}
     </div>
   );
-  return { fields, ready: !!draft && !conflict, save };
+  return { fields, unsaved: !!draft, ready: !!draft && !conflict, choose: (verdict) => edit({ verdict }), save };
 }
 
 /** Judges the alerts that a row had when the dialog opened. They are oldest first. */
@@ -91,25 +90,4 @@ export function ReviewDialog({ alerts }: { alerts: Alert[] }): VNode {
   const fresh = new Map(data?.alerts.map((a) => [a.id, a]));
   const { fields, ready, save } = useReview(alerts.map((a) => fresh.get(a.id) ?? a), reload);
   return <FormDialog title={`Verdict on ${count(alerts.length, "alert")}`} verb="Save verdict" act={save} disabled={!ready}>{fields}</FormDialog>;
-}
-
-export function ReviewForm({ alert, saved }: { alert: Alert; saved(): void }): VNode {
-  const { operates } = useSite();
-  const { busy, error, submit } = useAction();
-  const { fields, ready, save } = useReview([alert], saved);
-  const { review } = alert;
-  return (
-    <form class="body" onSubmit={submit(save)}>
-      <fieldset class="stack" disabled={!operates}>
-        {fields}
-        <Problem error={error} />
-        <div class="buttons">
-          {operates && <button disabled={busy || !ready}>Save verdict</button>}
-          {review && <span class="quiet">Saved by {review.by} at {when(review.at)} UTC</span>}
-          {review?.verdict && review.verdict_by !== review.by && <span class="quiet">The verdict is by {review.verdict_by}</span>}
-          {review?.note && review.note_by !== review.by && <span class="quiet">The note is by {review.note_by}</span>}
-        </div>
-      </fieldset>
-    </form>
-  );
 }

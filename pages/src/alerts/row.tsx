@@ -6,6 +6,7 @@ import { Problem, SeverityMark, Twisty, useAction, useMore } from "../lib/parts"
 import { useSite } from "../lib/site";
 import type { Alert, Picture, State } from "../lib/types";
 import { between, clock, count, duration, place, reading, ruleName, turbinesOf, valueOf, what, when, within } from "../lib/words";
+import { addressOf } from "./address";
 import { Condition, Late, Notes, notesOf, SnapshotState, StandingReason } from "./condition";
 import { isNews, type Row, thatStand } from "./fold";
 import { changeAlerts, Handling } from "./handling";
@@ -33,11 +34,11 @@ function Members({ row }: { row: Row }) {
           {shown.map((a) => (
             <tr key={a.id}>
               <td>{clock(a.time, true)}</td>
-              <td><a href={`/alerts/${a.id}`}>{place(a)}</a></td>
+              <td><a href={addressOf(a)}>{place(a)}</a></td>
               <td>{what(a)}<StandingReason alert={a} /></td>
               <td class="num"><Value alert={a} /></td>
               <td><Condition alerts={[a]} /></td>
-              <td><SnapshotState state={a.state} /></td>
+              <td><SnapshotState state={a.state} farm={a.farm} /></td>
             </tr>
           ))}
         </tbody>
@@ -90,7 +91,7 @@ function RulesOfFlood({ byRule }: { byRule: Row[] }): VNode {
         const worst = gravest(some), active = some.filter((a) => a.active).length;
         return (
           <div key={worst.rule}>
-            <SeverityMark severity={worst.severity} /> <a href={`/alerts/${worst.id}`}>{ruleName(worst)}</a>{" "}
+            <SeverityMark severity={worst.severity} /> <a href={addressOf(worst)}>{ruleName(worst)}</a>{" "}
             <span class="quiet">{floodPlace(some)}: {valueOf(worst)}, {count(active)} of {count(some.length)} active</span>
             {worst.message && <p class="instruction">{worst.message}</p>}
           </div>
@@ -139,9 +140,9 @@ export function AlertRow({ row, narrowed, opened, setOpened, changed }: RowOptio
       <tr>
         <td class="nowrap"><Twisty open={open} label="Details" toggle={toggle} /> <SeverityMark severity={worst.severity} /></td>
         <td>{when(first.time)}<div><Late alert={first} /></div></td>
-        <td><a href={`/alerts/${first.id}`}>{flood ? floodPlace(row) : place(first)}</a></td>
+        <td><a href={addressOf(first)}>{flood ? floodPlace(row) : place(first)}</a></td>
         <td class="what">
-          <a href={`/alerts/${first.id}`}>{flood && `Flood of ${words.size}: `}{rules}</a>
+          <a href={addressOf(first)}>{flood && `Flood of ${words.size}: `}{rules}</a>
           {flood
             ? <p class="quiet">In {duration(between(first.time, standing.at(-1)!.time))}. {words.first}: {within(first)}{subject && `, ${subject}`}</p>
             : subject && <p class="quiet">{subject}</p>}
@@ -153,7 +154,7 @@ export function AlertRow({ row, narrowed, opened, setOpened, changed }: RowOptio
         </td>
         <td class="num" title={flood ? `Of the first of its gravest alerts, on ${within(worst)}` : undefined}><Value alert={worst} /></td>
         <td><Condition alerts={row} /></td>
-        <td><SnapshotState state={worstState(row)} /><Verdicts row={row} /></td>
+        <td><SnapshotState state={worstState(row)} farm={first.farm} /><Verdicts row={row} /></td>
         <td class="num">
           {!unacked.length ? <span class="quiet">{words.seen}</span>
             : operates ? <button class="small" disabled={busy} onClick={() => run(() => changeAlerts("POST", "ack", unacked))}>Acknowledge{flood && ` ${count(unacked.length)}`}</button>

@@ -38,6 +38,11 @@ export function CopyLink(): VNode {
   return <button onClick={copy}>{copied ? "Link copied" : "Copy link"}</button>;
 }
 
+export function GridReport({ picture: p }: { picture: Picture }): VNode | null {
+  if (!p.grid_voltage) return null;
+  return <a class="button" href={`${prefix}/grid-report${query({ at: p.alert.time })}`} title="One page with each turbine's dip and trip at this moment, on all farms" download>Grid report</a>;
+}
+
 interface Scope { label: string; path: string; narrowed: Record<string, number | undefined> }
 
 /** What can be exported. The first is the default: the alert's own turbine if it has one, or else all that it saved. */
@@ -57,7 +62,6 @@ function scopesOf(p: Picture, shared: boolean): Scope[] {
 }
 
 export function Export({ picture: p, shared }: { picture: Picture; shared: boolean }): VNode {
-  const { atHQ } = useSite();
   const { state } = p.alert;
   const scopes = scopesOf(p, shared);
   const [chosen, choose] = useState<string>();
@@ -70,9 +74,9 @@ export function Export({ picture: p, shared }: { picture: Picture; shared: boole
       <div class="stack body">
         <div class="buttons">{Object.entries(formats).map(([name, format]) => <a class="button" href={`${prefix}${path}/export${query({ ...format, ...narrowed })}`} download>{name}</a>)}</div>
         <p class="quiet">Raw samples, in a zip with a manifest of the rule, every gap and checksums.{state !== "complete" && <b> This snapshot is not complete, and the manifest says so.</b>}</p>
-        {atHQ && p.kinds.some((k) => /^k?V$/.test(k.unit)) && (
-          <p class="quiet"><a href={`${prefix}/grid-report${query({ at: p.alert.time })}`} download>Grid report</a>: one page with each turbine's dip and trip at this moment, on all farms.</p>
-        )}
+        <p class="quiet">
+          Or as <a href={`${prefix}${path}/samples${query({ format: "csv", ...narrowed })}`} download>one table</a>, with a row for each sample. Power Query, Grafana and notebooks can read it from that link, with a token.
+        </p>
       </div>
     </Card>
   );

@@ -33,14 +33,18 @@ export function legendColumns({ lines }: PlotSpec): number {
   return lines.length > 8 && longest <= 3 ? 3 : lines.length > 1 && longest <= 6 ? 2 : 1;
 }
 
-interface Props { spec: PlotSpec; drawn: Drawn[]; timeline: Timeline; inSight(): boolean; focus(stream?: string): void }
+interface Props { spec: PlotSpec; drawn: Drawn[]; over: Drawn[]; timeline: Timeline; inSight(): boolean; focus(stream?: string): void }
 
-export function Legend({ spec, drawn, timeline, inSight, focus }: Props): VNode {
+export function Legend({ spec, drawn, over, timeline, inSight, focus }: Props): VNode {
   const at = useCursor(timeline);
   const exact = useExact(spec, timeline, at !== undefined && inSight() ? at : undefined);
   const valueOf = (series: Series): number | undefined => {
     if (at === undefined) return series.at_alert === "NaN" ? undefined : Number(series.at_alert);
     return valueAt(exact?.find((s) => s.stream === series.stream) ?? series, at);
+  };
+  const drawnValueOf = (series: Series): number | undefined => {
+    if (at !== undefined) return valueAt(series, at);
+    return timeline.view[0] <= 0 && timeline.view[1] >= 0 ? valueOf(series) : undefined; // A median is known only in view.
   };
   const short = legendColumns(spec) > 1;
   const crowded = short && spec.lines.length > 8;
@@ -59,6 +63,11 @@ export function Legend({ spec, drawn, timeline, inSight, focus }: Props): VNode 
           {!isBand(spec) && <i style={{ borderColor: line.colour }} />}
           {line.label && <span>{line.label}</span>}
           <b>{show(valueOf(series))}</b>
+        </li>
+      ))}
+      {over.map(({ line, series }) => (
+        <li key={`over ${line.stream}`} class={`over ${line.weight}`} title={`${line.label}, as drawn`}>
+          <i style={{ borderColor: line.colour }} /><span>{line.label}</span><em>{show(drawnValueOf(series))}</em>
         </li>
       ))}
     </ul>

@@ -64,6 +64,14 @@ function Spans({ picture: p, missing }: { picture: Picture; missing: Missing[] }
   );
 }
 
+/** Names the sensors and turbines of some gaps. */
+function whose(p: Picture, missing: Missing[]): string {
+  const names = new Set(missing.map((m) => m.name)), [[first], ...others] = byStream(missing);
+  const places = new Set(missing.map((m) => place(parse(m.stream))));
+  const what = !others.length ? streamWords(p, first) : names.size > 2 ? `${first.name} and ${names.size - 1} more` : [...names].join(" and ");
+  return capital(`${what}, ${places.size > 1 ? count(places.size, "place") : [...places][0].replace(/^F/, "f")}`);
+}
+
 function Reason({ picture, missing }: { picture: Picture; missing: Missing[] }): VNode {
   const [open, setOpen] = useState(false);
   const [first] = missing;
@@ -71,7 +79,7 @@ function Reason({ picture, missing }: { picture: Picture; missing: Missing[] }):
   return (
     <details class="reason" onToggle={(e) => setOpen(e.currentTarget.open)}>
       <summary>
-        <b>{varied ? `${count(missing.length, "gap")}. The first: ${first.detail}` : first.detail}</b>{" "}
+        <b>{whose(picture, missing)}:</b> {varied ? `${count(missing.length, "gap")}. The first: ${first.detail}` : first.detail}{" "}
         {count(countStreams(missing), "stream")}, within {spanIn(picture, extent(missing))}.{" "}
         <Tag tone={first.open ? "busy" : "warn"}>{first.open ? "May still arrive" : "Lost"}</Tag>
       </summary>

@@ -16,6 +16,9 @@ export interface Overlays {
   earlier?: Picture;
   /** The times of the farm's other alerts in the window, in seconds from the alert. */
   marks: number[];
+  /** The first stream of each plot whose spectrum is shown. */
+  spectra: string[];
+  toggleSpectrum(stream: string): void;
   controls: VNode;
 }
 
@@ -34,7 +37,9 @@ function OtherAlerts({ alert, others, isCut }: { alert: Alert; others: Alert[]; 
 export function useOverlays(picture: Picture, atHQ: boolean): Overlays {
   const { alert, window } = picture;
   const [chosen, choose] = useState(() => new URLSearchParams(location.search).get("over") ?? "");
-  useRemembered({ over: chosen || undefined });
+  const [spectra, setSpectra] = useState(() => new URLSearchParams(location.search).get("spectra")?.split(",") ?? []);
+  const toggleSpectrum = (stream: string): void => setSpectra(spectra.includes(stream) ? spectra.filter((s) => s !== stream) : [...spectra, stream]);
+  useRemembered({ over: chosen || undefined, spectra: spectra.join() || undefined });
   const before = useLoad<AlertPage>(atHQ && !alert.by_hand ? `/alerts${query({ rule: alert.rule, until: window.after, limit: 50 })}` : undefined).data?.alerts.filter((a) => a.saved) ?? [];
   const recorded = useLoad<AlertPage>(atHQ ? `/alerts${query({ ...home(picture), reason: "recorded", limit: 50 })}` : undefined).data?.alerts.filter((a) => a.saved && a.id !== alert.id) ?? [];
   const earlier = useLoad<Picture>(chosen ? `/alerts/${encodeURIComponent(chosen)}/snapshot?quick=true` : undefined);
@@ -54,7 +59,7 @@ export function useOverlays(picture: Picture, atHQ: boolean): Overlays {
       <OtherAlerts alert={alert} others={others} isCut={!!during.data?.next} />
     </div>
   );
-  return { earlier: earlier.data, marks, controls };
+  return { earlier: earlier.data, marks, spectra, toggleSpectrum, controls };
 }
 
 /** A plot's sensors of the alert's turbine, as another snapshot has them of its own. */
@@ -63,7 +68,7 @@ function linesIn(earlier: Picture, picture: Picture, spec: PlotSpec): Line[] {
   return spec.lines.flatMap((line): Line[] => {
     const s = parse(line.stream), kind = kinds.find((k) => k.id === s.kind);
     if (s.step || s.farm !== here.farm || s.turbine !== here.turbine || !kind || s.sensor! > kind.count) return [];
-    return [{ ...line, stream: streamName({ ...there, kind: kind.id }, s.sensor!), weight: "dashed", colour: spec.lines.length > 1 ? line.colour : "var(--quiet)" }];
+    return [{ ...line, stream: streamName({ ...there, kind: kind.id }, s.sensor!), label: `${line.label} then`.trim(), weight: "dotted", colour: spec.lines.length > 1 ? line.colour : "var(--quiet)" }];
   });
 }
 
@@ -74,12 +79,12 @@ export function useOverlaid(spec: PlotSpec, picture: Picture, view: Range, own: 
   const middle = useLoad<Series>(spec.peers && streamsPath("median", picture, spec.peers, view, buckets), { version: arrival(picture) });
   const drawn = useMemo(() => {
     const all = then.data?.map((series, i): Drawn => ({ line: lines[i], series })) ?? [];
-    if (middle.data) all.push({ line: { stream: "median", label: "", colour: "var(--ink)", weight: "strong" }, series: middle.data });
+    if (middle.data) all.push({ line: { stream: "median", label: "median", colour: "var(--ink)", weight: "strong" }, series: middle.data });
     return all.map(({ line, series }) => ({ line, series: { ...series, gaps: undefined, flagged: undefined } }));
   }, [then.data, middle.data]);
   const gapped = own.filter(({ line, series }) => line.weight === "dashed" && series.gaps?.some(([from, to]) => from < view[1] && to > view[0])).map(({ line }) => line.label);
   const notes = [
-    then.data && `Dashed: ${earlier?.alert.by_hand ? "the recording" : "the earlier alert"}`, middle.data && `Thick: the median of ${count(spec.peers!.length, "other")}`,
+    then.data && `Dotted: ${earlier?.alert.by_hand ? "the recording" : "the earlier alert"}`, middle.data && `Thick: the median of ${count(spec.peers!.length, "other")}`,
     gapped.length > 0 && `Gaps in ${gapped.length > 5 ? count(gapped.length, "other") : gapped.join(", ")}${middle.data ? ", where the median is of the rest" : ""}`,
   ];
   return { drawn, note: notes.filter(Boolean).join(". "), error: then.error ?? middle.error };

@@ -1,12 +1,12 @@
-// The Snapshot page: one alert's picture, from the headline down to the verdict.
+// The Snapshot page: one alert's picture, from the headline and its verdict down to the export.
 import { useEffect } from "preact/hooks";
 import { Condition, Late, Notes, StandingReason } from "../alerts/condition";
 import { flood, thatStand } from "../alerts/fold";
 import { Handling } from "../alerts/handling";
 import { CaseButton, CaseLinks } from "../cases/choose";
-import { ReviewForm } from "../alerts/review";
 import { AskButton } from "../byhand/ask";
 import { Asked } from "../byhand/list";
+import { MoreOf } from "../byhand/more";
 import { EventsBefore } from "../events/before";
 import { query, useLoad } from "../lib/api";
 import { Card, Problem, SeverityMark, Tag } from "../lib/parts";
@@ -18,10 +18,9 @@ import { TrendStrip } from "../trends/strip";
 import { useChoices } from "./choices";
 import { FaultCourse } from "./course";
 import { MovedFirst } from "./departures";
-import { CopyLink, Export } from "./export";
+import { CopyLink, Export, GridReport } from "./export";
 import { legendColumns } from "./legend";
 import { Markers } from "./markers";
-import { NextUnjudged } from "./next";
 import { useOverlays } from "./overlays";
 import { Picker, type Choosing } from "./picker";
 import { Plot } from "./plot";
@@ -30,6 +29,7 @@ import { Sequence } from "./sequence";
 import { Status } from "./status";
 import { plotOf, triggerPlots, type Choice, type PlotSpec } from "./streams";
 import { useTimeline, ZoomBar } from "./timeline";
+import { Triage } from "./triage";
 
 const maxMembers = 20_000;
 const refreshMs = { pending: 500, collecting: 1000, partial: 3000, complete: 5000 };
@@ -52,8 +52,8 @@ function LocalTime({ alert }: { alert: Alert }) {
 
 /** A plot with neighbours is tall enough for its whole legend, so that no turbine is out of sight. */
 function heightOf(c: Choice, spec: PlotSpec): number {
-  const headingPx = 48, rowPx = 17;
-  if (c.neighbours) return Math.max(124, headingPx + rowPx * Math.ceil(spec.lines.length / legendColumns(spec)));
+  const headingPx = 48, rowPx = 17, medianRows = 2;
+  if (c.neighbours) return Math.max(124, headingPx + rowPx * (Math.ceil(spec.lines.length / legendColumns(spec)) + (spec.peers ? medianRows : 0)));
   return c.sensors.length > 6 ? 124 : 80;
 }
 
@@ -99,12 +99,14 @@ function Snapshot({ picture, reload }: { picture: Picture; reload(): void }) {
             {alert.by_hand ? <Asked alert={alert} asked={alert.by_hand} /> : <><Condition alerts={[alert]} /><Late alert={alert} /></>}
             {alert.review?.verdict && <Tag tone="busy">{capital(alert.review.verdict)}</Tag>}
             <CaseLinks alerts={[alert]} />
+            <MoreOf alert={alert} />
           </p>
           <div class="buttons">
             {operates && !alert.by_hand && <Handling alerts={[alert]} done={reload} />}
             <CaseButton alerts={[alert]} />
             <AskButton of={picture} />
             <CopyLink />
+            {atHQ && <GridReport picture={picture} />}
             {!picture.at_hq && <a class="button" href="#export">Export</a>}
           </div>
         </div>
@@ -113,6 +115,7 @@ function Snapshot({ picture, reload }: { picture: Picture; reload(): void }) {
         <StandingReason alert={alert} />
         <Notes alerts={[alert]} />
       </header>
+      {atHQ && <Triage alert={alert} saved={reload} />}
       <Status picture={picture} />
       {storm && sequence}
       <FaultCourse picture={picture} />
@@ -124,10 +127,7 @@ function Snapshot({ picture, reload }: { picture: Picture; reload(): void }) {
       {!picture.at_hq && <Picker picture={picture} choices={choices} choose={choose} />}
       <Provenance picture={picture} />
       <Markers picture={picture} />
-      <div class="columns">
-        {!picture.at_hq && <Export picture={picture} shared={(few.data?.alerts.length ?? 0) > 1} />}
-        {atHQ && <Card title="Verdict" aside={!alert.by_hand && <NextUnjudged alert={alert} before={picture.window.after} />}><ReviewForm alert={alert} saved={reload} /></Card>}
-      </div>
+      {!picture.at_hq && <Export picture={picture} shared={(few.data?.alerts.length ?? 0) > 1} />}
     </article>
   );
 }

@@ -84,7 +84,7 @@ function stroke(sheet: Sheet, { line, series }: Drawn, end: number, dim: boolean
     strokeStyle: ink, fillStyle: ink, lineJoin: "bevel", lineWidth: line.weight === "strong" ? 2 : (line.kind?.count ?? 1) === 1 && !line.weight ? 1.4 : 1,
     globalAlpha: dim ? 0.1 : line.weight === "faint" ? 0.8 : 1,
   });
-  ctx.setLineDash(line.weight === "dashed" ? [4, 3] : []);
+  ctx.setLineDash(line.weight === "dashed" ? [6, 3] : line.weight === "dotted" ? [1.5, 2.5] : []);
   ctx.stroke(path);
   ctx.fill(dots);
   ctx.setLineDash([]);

@@ -40,7 +40,7 @@ export function Plot({ spec, timeline, overlays, height, remove }: { spec: PlotS
   const drawn = useMemo(() => spec.lines.flatMap((line) => data?.filter((s) => s.stream === line.stream).map((series) => ({ line, series })) ?? []), [data, String(streams)]);
   const view = shown?.view ?? wantedView;
   const over = useOverlaid(spec, picture, view, drawn, overlays.earlier);
-  const [hasSpectrum, setHasSpectrum] = useState(false);
+  const hasSpectrum = overlays.spectra.includes(streams[0]);
   const y = useMemo(() => (isBand(spec) ? undefined : valueRange(spec, [...drawn, ...over.drawn], view)), [drawn, over.drawn, view]);
   const paint = useCallback((sheet: Sheet) => {
     paintPlot(sheet, spec, [...over.drawn, ...drawn], all[1], focus);
@@ -56,10 +56,10 @@ export function Plot({ spec, timeline, overlays, height, remove }: { spec: PlotS
         {shifted && <p><b>{shifted}</b></p>}
         {over.note && <p class="quiet">{over.note}</p>}
         <Problem error={over.error} />
-        <Legend spec={spec} drawn={drawn} timeline={timeline} inSight={() => !!box.current && inSight()} focus={setFocus} />
+        <Legend spec={spec} drawn={drawn} over={over.drawn} timeline={timeline} inSight={() => !!box.current && inSight()} focus={setFocus} />
       </div>
       {error ? <Problem error={error} /> : data && <Chart x={view} y={y} ticks={false} height={tall} label={`Plot of ${spec.title}`} paint={paint} zoom={zoom} hover={cursor.move} />}
-      {!isBand(spec) && <button class="small show-spectrum" aria-pressed={hasSpectrum} onClick={() => setHasSpectrum(!hasSpectrum)}>Spectrum</button>}
+      {!isBand(spec) && <button class="small show-spectrum" aria-pressed={hasSpectrum} onClick={() => overlays.toggleSpectrum(streams[0])}>Spectrum</button>}
     </div>
   );
   return <>{plot}{hasSpectrum && <SpectrumPlot spec={spec} timeline={timeline} />}</>;

@@ -43,6 +43,10 @@ export function SpectrumPlot({ spec, timeline: { picture, view } }: { spec: Plot
   const slowest = strongest ? fewestCycles / (strongest.to - strongest.from) : 0;
   const shortest = found.toSorted((a, b) => a.to - a.from - (b.to - b.from))[0];
   const problems = [...new Set(data?.flatMap((s) => s.problem ?? []))];
+  const peakWords = (s: Spectrum): string => {
+    const [at, amplitude] = peakOf(s, range), least = fewestCycles / (s.to - s.from);
+    return `${lines.find((line) => line.stream === s.stream)?.label}: ${amplitude ? `${at < least ? `under ${number(least, 2)}` : number(at, 3)} Hz` : "none"}`;
+  };
   const paint = (sheet: Sheet): void => {
     const { ctx, x, y, top, height } = sheet;
     for (const n of rotor ? [1, 3] : []) {
@@ -65,6 +69,7 @@ export function SpectrumPlot({ spec, timeline: { picture, view } }: { spec: Plot
         <h3>Its spectrum <span class="quiet">{spec.unit}</span></h3>
         {highest > 0 && hz >= slowest && <p>Strongest in view: <b>{number(hz, 3)} Hz</b>, {number(highest, 3)} {spec.unit}{whose && ` (${whose})`}</p>}
         {highest > 0 && hz < slowest && <p>Strongest in view: under {number(slowest, 2)} Hz{whose && ` (${whose})`}. The span is too short to tell more.</p>}
+        {found.length > 1 && <p class="quiet peaks">Each line's: {found.map(peakWords).join(", ")}.</p>}
         <p class="quiet">{rotor ? `1P is ${[...new Set(rotor.map((rate) => number(rate, 3)))].join(" to ")} Hz.` : "1P and 3P need the rotor speed."}</p>
         {shortest && <p class="quiet">{found.length > 1 ? "The shortest is of" : "Of"} {offset(shortest.from)} to {offset(shortest.to)}.</p>}
         {spec.lines.length > mostLines && <p class="quiet">The first {mostLines} lines.</p>}

@@ -13,7 +13,7 @@ export interface Line {
   stream: string;
   label: string;
   colour: string;
-  weight?: "strong" | "faint" | "dashed";
+  weight?: "strong" | "faint" | "dashed" | "dotted";
   kind?: Kind;
 }
 
@@ -22,7 +22,7 @@ export interface PlotSpec {
   unit?: string;
   lines: Line[];
   note?: string;
-  /** The same sensor on other turbines, whose median is drawn. */
+  /** The same sensors on other turbines, whose median is drawn. */
   peers?: string[];
   limits?: Limit[];
   /** A span that ends at the alert, in seconds, and what happened in it. */
@@ -147,7 +147,7 @@ export function plotOf(p: Picture, c: Choice): PlotSpec {
     weight: t ? "dashed" : undefined,
     kind,
   })));
-  const peers = c.sensors.length === 1 && turbines.length > 2 ? lines.slice(1, 1 + maxPeers).map((line) => line.stream) : undefined;
+  const others = lines.slice(c.sensors.length, c.sensors.length + maxPeers).map((line) => line.stream), peers = others.length > 1 ? others : undefined;
   const away = c.farm !== at.farm || c.turbine !== p.alert.turbine;
   const notes = [away && place(c), c.sensors.length < kind.count && `${c.sensors.length} of ${kind.count} sensors`, lines.length > maxLines && `the first ${maxLines} lines`];
   return { title: capital(kind.name), unit: kind.unit, lines: lines.slice(0, maxLines), peers, note: notes.filter(Boolean).join(" · ") };

@@ -1,10 +1,11 @@
 // The one time axis that all of a snapshot's plots share: its zoom and its cursor.
 import { useEffect, useState } from "preact/hooks";
+import { prefix, query } from "../lib/api";
 import { useRemembered } from "../lib/router";
 import type { Picture } from "../lib/types";
-import { between, clock, instant, millis, offset } from "../lib/words";
+import { between, clock, instant, millis, offset, place } from "../lib/words";
 import { Chart, type Range } from "./chart";
-import { zeroName } from "./streams";
+import { home, zeroName } from "./streams";
 
 const narrowest = 0.02;
 
@@ -65,6 +66,7 @@ const nothing = () => {};
 export function ZoomBar({ timeline }: { timeline: Timeline }) {
   const { view: [from, to], window, all, zoom, picture } = timeline;
   const at = useCursor(timeline), width = to - from;
+  const span = { format: "excel", ...home(picture), from: String(from), to: String(to), revision: picture.alert.revision };
   const move = (start: number, end: number) => () => zoom([from + start * width, to + end * width]);
   return (
     <div class="zoom-bar">
@@ -87,6 +89,7 @@ export function ZoomBar({ timeline }: { timeline: Timeline }) {
           <button onClick={() => zoom()}>{window[0] === -window[1] ? `±${window[1]} s` : "All"}</button>
           {all[0] < window[0] && <button title="As far back as the rule's inputs were saved" onClick={() => zoom(all)}>Lead-up</button>}
         </span>
+        <a class="button" href={`${prefix}/alerts/${picture.alert.id}/samples${query(span)}`} title={`The samples of ${place(home(picture))} in the span in view, as one table`} download>Table</a>
       </p>
       <div class="ruler">
         <span class="quiet">Values at the {at === undefined ? zeroName(picture) : "cursor"}</span>
