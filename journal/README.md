@@ -107,6 +107,7 @@ Release 0.1.0 kept samples in memory, and never judged a span twice. These say w
 | [farm-settings](farm-settings.md) | How are settings changed, and logs fetched, with no shell on an edge? |
 | [trends](trends.md) | How are ten-minute values kept exact, cheaply, for two years? |
 | [event-log](event-log.md) | How does each change of a code reach headquarters, and how is a year of them searched? |
+| [search-by-subject](search-by-subject.md) | How are alerts found by verdict, code, component and words, with no cost to a storm? |
 | [manual](manual.md) | How are the API's description and the settings page kept true? |
 | [shorter-manual](shorter-manual.md) | What did cutting the manual lose, and can a newcomer find the code by it? |
 
