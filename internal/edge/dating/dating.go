@@ -28,6 +28,8 @@ type Terms struct {
 	Clocks []records.Clock // Its turbine's.
 	// What had arrived by Settled keeps the offset that it has.
 	Settled sample.Time
+	// Echoes is what the turbine's sensors show of resent messages, and may be nil.
+	Echoes Echoes
 	// Yield, if set, is called between sensors, so that other work can go first.
 	Yield func()
 	// period is the sensor's declared one.

@@ -37,7 +37,7 @@ func Periodic(samples []Sample, period sample.Time, fresh Fresh, terms Terms) Co
 	terms.Settled = max(terms.Settled, admin)
 	settled, step := terms.Settled, usualStep(samples, period)
 	terms.period, terms.isStepUnknown = period, step > period*3/2 && isScattered(samples)
-	originals := resends(samples, step, fresh)
+	originals := resends(samples, step, fresh, terms.Echoes)
 	isNew := func(i int) bool {
 		_, resent := originals[i]
 		return !resent && samples[i].Arrived > admin

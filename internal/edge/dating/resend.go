@@ -10,6 +10,9 @@ import (
 // A sample with the stamp and value of an earlier one is a resend, and gets that one's offset. But a clock that has
 // stepped back gives its stamps again, and a steady sensor then repeats its values too. The rest of the input may tell.
 
+// leastChanges is how often a value must change within a few samples, for its sensor not to be steady.
+const leastChanges = 4
+
 // Fresh has, by arrival, the stamps around which a message is no resend, since it gives some sensor a new value for an old stamp.
 type Fresh map[sample.Time]sample.Span
 
@@ -54,7 +57,7 @@ func stampedTwice(samples []Sample) (span sample.Span) {
 }
 
 // resends returns, for the place of each sample that seems to be one, the place of its original.
-func resends(samples []Sample, step sample.Time, fresh Fresh) map[int]int {
+func resends(samples []Sample, step sample.Time, fresh Fresh, echoes Echoes) map[int]int {
 	twice := stampedTwice(samples)
 	if twice.Empty() {
 		return nil
@@ -78,7 +81,7 @@ func resends(samples []Sample, step sample.Time, fresh Fresh) map[int]int {
 			return fresh.has(s) || leadsOn(i-1) && !followsResend
 		}
 		putRight := InFuture(first.lag(), 0) && !InFuture(s.lag(), 0) && right.Meets(instant(s.Stamp))
-		return putRight || fresh.has(s) && !fresh.has(first)
+		return putRight && !echoes.prove(s, fresh) || fresh.has(s) && !fresh.has(first)
 	}
 	isNewValue := func(s *Sample) bool {
 		_, repeats := seen[s.saying()]
@@ -169,7 +172,6 @@ func isTakenUp(samples []Sample, i int, step sample.Time, passes func(*Sample) b
 
 // endOfEchoes returns how far a piece that begins at some place repeats one earlier run, if its value changes too often there for a steady sensor.
 func endOfEchoes(samples []Sample, start int, seen map[saying]int, step sample.Time) int {
-	const leastChanges = 4
 	end, changes := start+1, 0
 	for ; end < len(samples) && samples[end-1].leadsTo(&samples[end], step); end++ {
 		original, repeats := seen[samples[end].saying()]
@@ -225,8 +227,8 @@ func liveAsSent(samples []Sample, step sample.Time) (stamps sample.Spans) {
 	return stamps
 }
 
-// dateResends gives each the offset of its original, unless it came just when a clock that had stepped back would have sent it,
-// or its message is no resend, and another run lacks just that.
+// dateResends gives each the offset of its original, unless it came just when a clock that had stepped back would have sent it
+// and may be a steady sensor's, or its message is no resend, and another run lacks just that.
 func (c *Course) dateResends(samples []Sample, originals map[int]int, fresh Fresh, settled sample.Time) {
 	if len(originals) == 0 {
 		return
@@ -260,6 +262,9 @@ func (c *Course) dateResends(samples []Sample, originals map[int]int, fresh Fres
 			if isWithin && !filled.Meets(sample.Span{From: message.first + r.offset() - 1, To: message.last + r.offset()}) {
 				s.Offset, s.Unverified = r.offset(), true
 			}
+		}
+		if c.terms.Echoes.prove(s, fresh) {
+			continue
 		}
 		for _, pace := range paces {
 			steppedBack := pace.arrived > first.Arrived && pace.offset > first.Offset+Tolerance && !filled.Meets(instant(s.Stamp+pace.offset))

@@ -55,10 +55,12 @@ func Correct(entries []log.Entry, shapes []Shape, lineages Lineages, moves sampl
 func (c *corrector) correct(shapes []Shape, moves sample.Kinds) *Correction {
 	shapes, moves = c.lineages.widen(shapes, moves)
 	periodic := slices.DeleteFunc(slices.Clone(shapes), func(shape Shape) bool { return shape.OnChange })
+	c.terms.Echoes = dating.Echoes{}
 	for _, shape := range periodic {
 		for _, samples := range c.read(shape).sensors {
 			c.terms.Pause()
 			c.fresh.Add(samples)
+			c.terms.Echoes.Add(samples, shape.Period)
 		}
 	}
 	for _, shape := range periodic {
