@@ -556,6 +556,8 @@ With "No wrong answer", what is left concerns only tests, cost or reach. Open on
 | [seed-71003214](seed-71003214.md) | on a starved farm, the silence of a dead gateway is `not_dated` | Mended |
 | [seed-88000369](seed-88000369.md) | on a slightly slow clock, an entry that the farm held up makes a silence `not_dated` | Mended |
 | [seed-71201049](seed-71201049.md) | a lone switch's alert is missed after its clock steps back an hour | Mended |
+| [seed-86400016](seed-86400016.md) | a resend counted again once its fast clock had been put right | Mended |
+| [seed-86410004](seed-86410004.md) | another gateway's pause hid a switch's `predated` pulse | Mended |
 | [clock-8](clock-8.md) | samples that fit both sides of a step back can be put on the wrong one | Two worlds |
 | [K8](K8.md) | an upgrade from 0.1.0 loses the last 40 s before the stop | Limit |
 | [ops-6](ops-6.md) | beginning a farm's ledger again withdrew a true alert | Limit |

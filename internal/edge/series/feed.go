@@ -88,7 +88,7 @@ func (f *Feed) AddPart(e *log.Entry, sections []byte) (behind bool) {
 
 func (f *Feed) addPart(e *log.Entry, sections []byte) (behind bool) {
 	g := &f.group
-	f.noteArrival(e)
+	f.noteArrival(part{e, sections})
 	f.noteHeardFrom(part{e, sections})
 	carriesOn := e.Span.From == f.spanned
 	sign := e.Form == log.Field && g.shape.OnChange && e.Flags == 0

@@ -11,6 +11,7 @@ import (
 
 // A sample that comes late was taken at its time if it was delayed, and as late as its arrival if its clock is slow.
 // It was delayed if it fills a pause between two that came on time, as a flush or a short backlog does.
+// A report-on-change kind has the signs of life of all its turbine's gateways, and a change goes only by its own's.
 
 const (
 	// explainedWithin is how long a late sample waits for that, or to be moved. It is less than the history with which a feed begins.
@@ -19,35 +20,69 @@ const (
 	slowestKept = 10 * sample.Minute
 )
 
-// lagging has the spans from late samples' times to their arrivals, as far as no delay is shown.
-type lagging struct {
-	spans  sample.Spans
-	onset  sample.Time // The earliest sample that they stand for. A value's span begins only near its end.
-	since  sample.Time // When the first of those came.
-	prompt sample.Time // When an entry last came on time.
-	pause  sample.Span // The last in such entries.
+// lagging has a lagger for each gateway or, for a periodic kind, one for all.
+type lagging []lagger
+
+// lagger has the spans from late samples' times to their arrivals, as far as no delay is shown.
+type lagger struct {
+	gateway uint32
+	spans   sample.Spans
+	onset   sample.Time // The earliest sample that they stand for. A value's span begins only near its end.
+	since   sample.Time // When the first of those came.
+	prompt  sample.Time // When an entry last came on time.
+	pause   sample.Span // The last in such entries.
+}
+
+func (all *lagging) of(gateway uint32) *lagger {
+	for i := range *all {
+		if (*all)[i].gateway == gateway {
+			return &(*all)[i]
+		}
+	}
+	*all = append(*all, lagger{gateway: gateway})
+	return &(*all)[len(*all)-1]
 }
 
 // note takes an entry. It leaves changes to noteChanges.
-func (l *lagging) note(e *log.Entry, shape Shape) {
+func (all *lagging) note(e part, shape Shape) {
 	lag := e.Arrived - e.Span.To
 	switch {
 	case e.Flags&log.Void != 0:
-		l.spans = slices.DeleteFunc(l.spans, func(s sample.Span) bool { return s.From >= e.Span.From })
+		for i := range *all {
+			l := &(*all)[i]
+			l.spans = slices.DeleteFunc(l.spans, func(s sample.Span) bool { return s.From >= e.Span.From })
+		}
 	case e.Form != log.Field || e.Flags != 0 || max(lag, e.Span.Len()) > slowestKept: // A copy can span a whole step.
 	case lag > records.OnTime:
 		if !shape.OnChange {
-			l.add(e.Span.From, e.Span, e.Arrived)
+			all.of(0).add(e.Span.From, e.Span, e.Arrived)
 		}
-	case e.Arrived > l.prompt+records.OnTime:
-		l.pause, l.prompt = sample.Span{From: l.prompt - records.OnTime, To: e.Arrived}, e.Arrived
-		l.spans = slices.DeleteFunc(l.spans, func(s sample.Span) bool { return l.pause.Has(s.From) })
+	case shape.OnChange:
+		all.of(e.signer(shape.Kind)).notePrompt(e.Arrived)
 	default:
-		l.prompt = max(l.prompt, e.Arrived)
+		all.of(0).notePrompt(e.Arrived)
 	}
 }
 
-func (l *lagging) add(onset sample.Time, dated sample.Span, arrived sample.Time) {
+// signer returns the gateway whose signs of life it has for a kind, or zero.
+func (p part) signer(kind sample.KindID) uint32 {
+	for id, section := range p.entry().FieldSections {
+		if in := openBody(log.SectionBody(section)); id == kind && in.next() {
+			return in.Gateway
+		}
+	}
+	return 0
+}
+
+func (l *lagger) notePrompt(arrived sample.Time) {
+	if arrived > l.prompt+records.OnTime {
+		l.pause = sample.Span{From: l.prompt - records.OnTime, To: arrived}
+		l.spans = slices.DeleteFunc(l.spans, func(s sample.Span) bool { return l.pause.Has(s.From) })
+	}
+	l.prompt = max(l.prompt, arrived)
+}
+
+func (l *lagger) add(onset sample.Time, dated sample.Span, arrived sample.Time) {
 	if l.pause.Clip(dated) == dated && arrived <= l.pause.To+explainedWithin {
 		return
 	}
@@ -59,7 +94,7 @@ func (l *lagging) add(onset sample.Time, dated sample.Span, arrived sample.Time)
 }
 
 // noteChanges takes an entry that its sensors have settled. A value counts only if it had ended long before it came.
-func (l *lagging) noteChanges(e *log.Entry, sensors []sensor) {
+func (all *lagging) noteChanges(e *log.Entry, sensors []sensor) {
 	if e.Flags != log.Changes || e.Arrived-e.Span.From <= records.OnTime {
 		return
 	}
@@ -72,7 +107,7 @@ func (l *lagging) noteChanges(e *log.Entry, sensors []sensor) {
 				if kept[n].arrived >= came { // Otherwise a change that the feed has forgotten may have ended it sooner.
 					from = max(from, ended-column.RestateEvery)
 				}
-				l.add(kept[n-1].Farm()-1, sample.Span{From: from - 1, To: ended}, came)
+				all.of(kept[n-1].Gateway).add(kept[n-1].Farm()-1, sample.Span{From: from - 1, To: ended}, came)
 			}
 		}
 	}
@@ -81,8 +116,11 @@ func (l *lagging) noteChanges(e *log.Entry, sensors []sensor) {
 // TakeLagging returns, once, the spans in which samples may have been taken that are dated at their start,
 // or whose values were in force there. None of those is dated before onset.
 func (f *Feed) TakeLagging(now sample.Time) (spans sample.Spans, onset sample.Time) {
-	if l := &f.lagging; now-l.since >= explainedWithin {
-		spans, l.spans = l.spans, nil
+	onset = sample.Forever
+	for i := range f.lagging {
+		if l := &f.lagging[i]; len(l.spans) > 0 && now-l.since >= explainedWithin {
+			spans, onset, l.spans = spans.Union(l.spans), min(onset, l.onset), nil
+		}
 	}
-	return spans, f.lagging.onset
+	return spans, onset
 }

@@ -43,7 +43,7 @@ func countOld(shape Shape, entries []*log.Entry, from sample.Time) (old int) {
 func startFeed(shape Shape, entries []*log.Entry, old int, from sample.Time) (f *Feed, isChained bool) {
 	f = &Feed{group: group{shape: shape}, steady: steady{shape: shape}, through: from, heard: from, holed: from}
 	for _, e := range entries[:old] {
-		f.noteArrival(e)
+		f.noteArrival(partOf(e))
 		f.samples.note(e.Arrived, e.Span.From+1)
 		f.unreadDropped = max(f.unreadDropped, e.Span.To)
 	}
@@ -76,10 +76,10 @@ func (f *Feed) passBacklog() {
 }
 
 // noteArrival learns what an entry's header shows.
-func (f *Feed) noteArrival(e *log.Entry) {
+func (f *Feed) noteArrival(e part) {
 	if e.Flags&(log.Carry|log.Unsent|log.Void) == 0 {
 		f.pauses.note(e.Arrived, cmp.Or(f.pauses.last, e.Arrived-e.Span.Len()))
-		f.clock.note(e)
+		f.clock.note(e.Entry)
 	}
 	f.lagging.note(e, f.group.shape)
 }
