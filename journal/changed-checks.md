@@ -264,6 +264,26 @@ Judged by reading, by somebody who wrote none of them.
 
 ## A far slow clock on slow disks
 
-**Looser, and yet to be judged by somebody else.** `longLive` wanted any slow clock proved after 40 s of prompt samples. In seed 71310121 one stepped back an hour, on disks whose syncs take 200 ms, and its doubt ended 91 s later.
+**Looser.** `longLive` wanted any slow clock proved after 40 s of prompt samples. In seed 71310121 one stepped back an hour, on disks whose syncs take 200 ms, and its doubt ended 91 s later.
 That is what the manual says of a gateway that waits for the farm ([seed-93000813](bugs/seed-93000813.md)), so the partial revision was true. The check now allows 90 s, only if the clock is over 10 minutes slow and the gateway's own answers took that long.
 Its test refuses the reason after that time, with quicker answers, and for a smaller step.
+
+A second reader found it right, but **too wide** in one way: a wait after the first 40 s put a clock that had been proved in doubt again. Only one within them now counts.
+One such wait is enough, as it is for the farm after a step back. The check's own 20 s come on top, so it allows 110 s where the manual says 100.
+
+## The tighter checks of rounded times
+
+Judged by reading, by somebody who wrote none of them.
+
+| Check | Verdict |
+|---|---|
+| `liesBetweenRoundedTimes` | Stricter. It newly takes a right clock's span of under a second around a whole one, but only if no sample has a time in it, so it hides none |
+| `checkRoundedSilences` | Stricter. It reads only `source_silent`, so a `source_restarted` span may still hold samples, as the manual says |
+| `checkOrderWithinSeconds` | Stricter. A stamp's values must be among those taken, in that order, so a doubled one fails too. It leaves a lost one to `checkKept` |
+| `withoutSteady` | Stricter. A copy that is dated 0.5 s or more after a steady sample still passes |
+
+## An unjudged silence among stories of chance
+
+**Looser, and yet to be judged by somebody else.** `TestWhateverIsLostEachAlertIsDecidedAndEnds` wanted every alert that stands confirmed, and seeds 169, 185, 313, 457 and 553 left one `unjudged`.
+The [promises](../docs/promises.md#an-alerts-standing) give that standing to a silence whose input a budget drops before it is confirmed ([unproven-silence](bugs/unproven-silence.md)), so the test was wrong.
+It now takes that only for a silence that is cleared, had only been provisional, and has a `hold_full` hole of its own turbine in what bears on it.

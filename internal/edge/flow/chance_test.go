@@ -9,8 +9,11 @@ import (
 	"testing"
 	"time"
 
+	"github.com/windsnap/windsnap/internal/edge/series"
 	"github.com/windsnap/windsnap/internal/edge/state"
+	"github.com/windsnap/windsnap/internal/rule/plan"
 	"github.com/windsnap/windsnap/internal/sample"
+	"github.com/windsnap/windsnap/internal/snapshot/records"
 )
 
 var seeds = flag.Uint64("seeds", 112, "how many stories of chance to play")
@@ -60,7 +63,7 @@ func playByChance(t *testing.T, offer func(*chance) []func(now sample.Time), che
 
 // playRulesByChance takes some rules in turn, and heats a nacelle so many times in each story.
 func playRulesByChance(t *testing.T, rules []string, heats int, offer func(*chance) []func(now sample.Time), check func(*chance)) {
-	played := []uint64{131, 272, 863, 1371} // These once failed.
+	played := []uint64{131, 169, 272, 863, 1371} // These once failed.
 	for seed := range *seeds {
 		played = append(played, seed)
 	}
@@ -153,13 +156,29 @@ func TestWhateverIsLostEachAlertIsDecidedAndEnds(t *testing.T) {
 	offer := func(c *chance) []func(sample.Time) { return append(c.mishaps(), c.loseSamples, c.loseSamples) }
 	playByChance(t, offer, func(c *chance) {
 		mayLast := strings.Contains(c.rule, "manually") || strings.Contains(c.rule, "stuck")
-		for _, e := range c.episodes() {
-			if e.standing != confirmed || e.cleared == 0 && !e.unchecked && !mayLast {
+		for _, alert := range c.alerts() {
+			e := c.episodeOf(alert)
+			if e.standing == withdrawn {
+				continue
+			}
+			if e.standing != confirmed && !c.isUnjudgedWithCause(alert) || e.cleared == 0 && !e.unchecked && !mayLast {
 				c.t.Errorf("%v is left among %v", e, c.episodes())
 			}
 		}
 		c.wantNoneWithdrawnWithoutCause()
 	})
+}
+
+// isUnjudgedWithCause reports whether an alert is a silence that had only been provisional when a budget dropped its input, and has been cleared.
+func (c *chance) isUnjudgedWithCause(alert *state.Alert) bool {
+	isSilence := strings.Contains(c.rule, "warn if silent") && alert.Severity == plan.Warn
+	bearing := c.bearingOn(alert)
+	wasDropped := slices.ContainsFunc(c.holesOf(alert.Key.Turbine), func(h series.Hole) bool {
+		return h.Reason == records.HoldFull && !h.Span.Clip(bearing).Empty()
+	})
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	return isSilence && wasDropped && alert.Cleared != 0 && slices.Equal(c.history[alert.ID()], life{provisional, records.Unjudged})
 }
 
 // wantNoneWithdrawnWithoutCause checks that a confirmed alert was withdrawn only if it had named missing input,

@@ -56,7 +56,7 @@ func (s *sensor) longLive() map[*reading]bool {
 		if first == nil || !before.isPrompt() || pauses || distance(x.stamp-x.taken, first.stamp-first.taken) > second {
 			first, long = x, usually
 		}
-		if x.taken-x.stamp > longestDelay && x.wasKeptWaiting() {
+		if x.taken-first.taken < long && x.taken-x.stamp > longestDelay && x.wasKeptWaiting() {
 			long = ifPaced
 		}
 		live[x], before = x.isPrompt() && x.taken-first.taken >= long, x
@@ -181,5 +181,16 @@ func TestChecksTakeASlowClockForABacklogOnlyUntilItIsLive(t *testing.T) {
 		if by := sample.Hour + c.by*second; c.isInDoubt != (s.unprovedBacklog(by, by) != 0) {
 			t.Errorf("the checks are wrong about %+v", c)
 		}
+	}
+}
+
+func TestChecksKeepASlowClockLiveThoughItsGatewayWaitsLater(t *testing.T) {
+	s := &sensor{kind: &catalog.Kind{Hz: 1}, gateway: &gateway{habit: habit{protocol: line, every: second}}}
+	for at := sample.Hour; at <= sample.Hour+minute; at += second {
+		s.readings = append(s.readings, &reading{sensor: s, taken: at, stamp: at - sample.Hour, sent: at, acked: at + milli})
+	}
+	s.readings[50].acked += 400 * milli
+	if !s.longLive()[s.readings[60]] {
+		t.Error("a wait after 50 s has put it in doubt again")
 	}
 }
