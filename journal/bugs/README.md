@@ -34,6 +34,7 @@ With "No wrong answer", what is left concerns only tests, cost or reach. Open on
 | [K64](K64.md) | a returning edge's alerts are late | Open |
 | [count-3](count-3.md) | a small farm judges for minutes after 38 s with no quorum | Open |
 | [K61](K61.md) | a storm of 60,000 alerts is seconds late | Open |
+| [late-not-dated](late-not-dated.md) | after starvation, a record is `not_dated` long after its slow clock is live | Open |
 | [seed-71310986](seed-71310986.md) | a move revises a complete record only to mark its times | Open |
 | [seed-71310343](seed-71310343.md) | with no quorum, an edge with an old disk works alone | Open |
 | [seed-71310176](seed-71310176.md) | an hour's step back inside a backlog takes 10 s to date | Mended |
@@ -45,6 +46,7 @@ With "No wrong answer", what is left concerns only tests, cost or reach. Open on
 | [left-204](left-204.md) | A true silence can be withdrawn, and raised again with another id | No fix is possible |
 | [K1](K1.md) | an alert that only one cut-off edge has shown is lost with that edge's disk | No fix is possible |
 | [clock-11](clock-11.md) | alerts wait after a field clock's step back | Mended for a declared order. For the rest no fix is possible |
+| [steady-resend](steady-resend.md) | a steady sensor's resend that is as late as a later step counts again | No fix is possible |
 | [K2](K2.md) | after a clock steps back, samples that equal earlier ones are taken for resends | No fix is possible |
 | [K6](K6.md) | alerts that had not reached HQ are lost when a farm's ledger is begun again | No fix is possible |
 | [K20](K20.md) | with irregular times, a sample that is lost before its gateway can go unnoticed | No fix is possible |

@@ -13,6 +13,6 @@ It proves nothing if some sensor has a new value there, or if the repeats lead o
 
 **Not chosen:** to take any lone repeat for a resend. That needs no other sensor, but loses a steady one's first message after a step, if an outage follows.
 
-**What is left.** A message of only steady sensors is the same input either way. It still counts again.
+**What is left.** [steady-resend](steady-resend.md), and [late-not-dated](late-not-dated.md) in another order of this seed.
 
 **Tests.** `TestAResendThatIsAsLateAsALaterStepKeepsItsTime` and `TestACounterThatWrapsWithAStepBackKeepsItsSecondRun`.

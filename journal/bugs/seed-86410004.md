@@ -9,4 +9,4 @@ Here that was the time before another gateway first connected.
 
 **Fix.** Each gateway has its own pauses (`edge/series/lagging.go`).
 
-**Tests.** `TestOnlyItsOwnGatewaysPauseExplainsALateChange` and `TestAPredatedPulseIsListedThoughAnotherGatewayHasPaused`.
+**Test.** `TestOnlyItsOwnGatewaysPauseExplainsALateChange`. Three simpler stories of the simulation passed without the fix too, and were dropped.

@@ -8,34 +8,42 @@ import (
 	"github.com/windsnap/windsnap/internal/sample"
 )
 
-// A clock steps back 5 s in an outage. Just before, its last message was resent 5 s late, and so with the lag that it has afterwards.
-func TestAResendThatIsAsLateAsALaterStepKeepsItsTime(t *testing.T) {
+// resentBeforeAStep has a fast clock step back 5 s in an outage. Just before, its last message is resent 5 s late, and so with the lag that it has afterwards.
+// It returns the places of a resend and its original.
+func resentBeforeAStep(ahead, step, away sample.Time) (samples []Sample, again, first int) {
 	const back, last = 5 * second, 60 * second
-	for _, ahead := range []sample.Time{back, 20 * second} {
+	send := func(end, ahead, delay sample.Time) {
+		for at := end - second + step; at <= end; at += step {
+			samples = append(samples, Sample{Stamp: epoch + at + ahead, Arrived: epoch + end + 10*ms + delay, Says: uint64(at)})
+		}
+	}
+	for end := second; end <= last; end += second {
+		send(end, ahead, 0)
+	}
+	send(last, ahead, back)
+	for end := last + away; end <= last+away+200*second; end += second {
+		send(end, ahead-back, 0)
+	}
+	return samples, int(last / step), int((last - second) / step)
+}
+
+func withOneValue(samples []Sample) []Sample {
+	samples = slices.Clone(samples)
+	for i := range samples {
+		samples[i].Says = 0
+	}
+	return samples
+}
+
+func TestAResendThatIsAsLateAsALaterStepKeepsItsTime(t *testing.T) {
+	for _, ahead := range []sample.Time{5 * second, 20 * second} {
 		for _, step := range []sample.Time{period, second} {
 			for _, away := range []sample.Time{8 * second, 55 * second} {
 				t.Run(fmt.Sprint(ahead.Seconds(), step.Seconds(), away.Seconds()), func(t *testing.T) {
-					var varying []Sample
-					send := func(end, ahead, delay sample.Time) {
-						for at := end - second + step; at <= end; at += step {
-							varying = append(varying, Sample{Stamp: epoch + at + ahead, Arrived: epoch + end + 10*ms + delay, Says: uint64(at)})
-						}
-					}
-					for end := second; end <= last; end += second {
-						send(end, ahead, 0)
-					}
-					send(last, ahead, back)
-					for end := last + away; end <= last+away+200*second; end += second {
-						send(end, ahead-back, 0)
-					}
-					steady := slices.Clone(varying)
-					for i := range steady {
-						steady[i].Says = 0
-					}
-					resent := int(last / step)
-					for _, samples := range dateTogether(step, varying, steady) {
-						if again, first := samples[resent], samples[resent-int(second/step)]; again.Offset != first.Offset || again.Unverified != first.Unverified {
-							t.Errorf("%+v is resent as %+v", first, again)
+					varying, again, first := resentBeforeAStep(ahead, step, away)
+					for _, samples := range dateTogether(step, varying, withOneValue(varying)) {
+						if a, b := samples[again], samples[first]; a.Offset != b.Offset || a.Unverified != b.Unverified {
+							t.Errorf("%+v is resent as %+v", b, a)
 						}
 					}
 				})

@@ -19,3 +19,10 @@ func TestKnownAStepBackInASourcesThirdFlushHasAnAnswer(t *testing.T) {
 		t.Errorf("%d samples wait for their times", len(bad))
 	}
 }
+
+func TestKnownASteadySensorsResendBeforeAStepCountsOnce(t *testing.T) {
+	varying, again, first := resentBeforeAStep(5*second, period, 55*second)
+	if samples := dateTogether(period, withOneValue(varying))[0]; samples[again].Offset != samples[first].Offset {
+		t.Error("the resend counts again")
+	}
+}

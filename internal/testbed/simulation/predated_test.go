@@ -109,11 +109,3 @@ func TestAPredatedValueThatStillHoldsAlertsAsItsRuleBegins(t *testing.T) {
 		}
 	})
 }
-
-// Another gateway's return explains no lateness of the switch's.
-func TestAPredatedPulseIsListedThoughAnotherGatewayHasPaused(t *testing.T) {
-	s := slowPulse(13 * second)
-	s.gateways[1].steady = false
-	s.befall(1, sim.Outage, -40*second, 50*second, 0)
-	play(t, s, nil, predatedFrom(-27500*milli))
-}
