@@ -1,7 +1,6 @@
 package lastvalue
 
 import (
-	"cmp"
 	"slices"
 
 	"github.com/windsnap/windsnap/internal/sample"
@@ -15,15 +14,17 @@ type Sensor struct {
 	found    notices
 	reports  []Notice // By arrival, one for each entry.
 	history  []Notice // The same, for those that are Replayed. They say nothing of what their source has now.
-	// first is the origin of some report, and isShared says that there has been another.
-	first    Origin
-	isShared bool
+	// first is the origin of some report, which may be the zero Origin. isShared says that there has been another.
+	first              Origin
+	hasFirst, isShared bool
 }
 
 // Add takes a notice of a kind up to Report, in any order and any number of times.
 func (s *Sensor) Add(n Notice) {
 	if n.Kind == Report {
-		s.first = cmp.Or(s.first, n.Origin)
+		if !s.hasFirst {
+			s.first, s.hasFirst = n.Origin, true
+		}
 		s.isShared = s.isShared || n.Origin != s.first
 		s.addReport(n)
 		return

@@ -33,7 +33,7 @@ func forStories(t *testing.T, check func(*testing.T, *drawer)) {
 
 func forGatewaysStories(t *testing.T, check func(*testing.T, *drawer)) {
 	t.Parallel()
-	seeds := []uint64{93, 111, 426, 1430} // Each once failed.
+	seeds := []uint64{93, 111, 426, 520, 1430} // Each once failed.
 	for seed := range *stories {
 		seeds = append(seeds, seed)
 	}
