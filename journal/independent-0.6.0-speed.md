@@ -48,3 +48,31 @@ The six that it printed list `farm_down` until 4.2 s after a restart, where it a
 ## Not tried
 
 Outages of over five minutes, a disk budget or a lost disk while parked, rounds to a headquarters of 0.5.0, and a class that the scheduler starves under a lasting overload. That last was only read.
+
+## A second try, at `ff7ef83b`
+
+This was of [lulls and still switches](lulls.md), resends that feeds don't get, a dropped edge's doubts, the work on [catching up](catching-up.md), and reused buffers.
+It found no fault in those. Its one lead, a hole that a parked frontier began 1 ms late, was [an older bug](bugs/shared-by-order.md).
+
+Three real edges had three turbines, a script on line protocol, and up to ten rules. Its faults were single samples, pulses of 20 ms, holds, gates, means and silences, at random times.
+
+| Run | Alerts due | Confirmed | Withdrawn besides |
+|---|--:|--:|--:|
+| Two edges are killed, each at about a spike, and a rule is added | 105 | 105 | 0 |
+| The same, with switches that report on change, and `silent` rules on the same sensors | 138 | 138 | 0 |
+| Two gateways are away for 45 s, and one then sends live samples first. Two edges freeze, and one is killed | 108 | 108 | 6 |
+| Three clocks step back 15 s, just before and while an edge is frozen | 84 | 84 | 5 |
+
+In the first two, a limit's alert took 5 to 39 ms, or up to 615 ms at a kill. So no lull held one. The last two don't show whether an alert that was withdrawn had ever been confirmed.
+The rule's own input was read back from 196 pictures of the second and third, and all 125,326 samples were as sent. Every picture was partial, as the script sent only some sensors.
+The first run's script was wrong about 33 more alerts: it had no such switch, and expected a gated alert to clear while its gate was shut.
+
+Of the codec, 1,912 random blocks had the same bytes in a used room as in a new one, and came back whole, with damaged blocks decoded between them.
+
+| Guess, from reading | Why not |
+|---|---|
+| The range of a group's second channel, which is for silence, replaces that of its first in a lull | A test of silence never rests, so it gives no range |
+| Two copies of a sample are both logged first, and each is then dropped as the other's resend | An entry is logged and fed in one turn of its turbine |
+| A late change no longer has its span carried | Only spans that lie wholly before it are spared. A rule that was added after the third run's kill found each switch's late value |
+
+**Not tried:** MQTT, batch gateways on real processes, a window's end timed to a takeover, and an edge that is cut off and not frozen.
