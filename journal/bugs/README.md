@@ -10,6 +10,7 @@ With "No wrong answer", what is left concerns only tests, cost or reach. Open on
 | [twin-one-time](twin-one-time.md) | a twin's samples of one time count twice | Mended, but for a limit |
 | [seed-62000064](seed-62000064.md) | a steady sensor's record lists no step of its clock | Check replaced |
 | [seed-71400045](seed-71400045.md) | three checks faulted answers that were right | Check replaced |
+| [shared-by-order](shared-by-order.md) | a feed serves a switch's value that the log calls unknown | Mended |
 | [seamless-step](seamless-step.md) | a step back hides inside a message of a shuffled backlog | Mended |
 | [seed-78000925](seed-78000925.md) | a silence is `not_dated` for samples that can't belong in it | Mended |
 | [seed-911000013](seed-911000013.md) | a long backlog's leap is `not_arrived` for a while | Mended |
