@@ -87,7 +87,7 @@ Gateways fell up to 31 s behind on the farms with the frozen and the cut-off edg
 **The question.** Since those runs, an edge has one scheduler, parks frontiers and makes one pass over its past. All of that was measured on edges that shared cores, memory and a disk, with a third of the turbines or fewer.
 With ten edges that each have two cores and a real network, how soon does a full farm catch up after `fleet-faults`' blackout, where do those seconds go, and is any alert late? The goals are 10 s, and none.
 
-**Method.** As above, with the generators on 12 or 16 cores. Faults came within 0.3 s of their times, and each figure is one run. The machines were new for each run, and differ much: with no fault an edge's process took 0.3 to 0.9 cores, and its whole machine 0.6 to 1.9, the rest being the tunnel.
+**Method.** As above, with the generators on 12 or 16 cores. But for run 11, faults came within about a second of their times, and each figure is one run. The machines were new for each run, and differ much: with no fault an edge's process took 0.3 to 0.9 cores, and its whole machine 0.6 to 1.9, the rest being the tunnel.
 So rows can't be compared closely, and the slowest of ten machines sets the pace. A short story had the storm, the blackout 5 s later, and 70 lone alerts.
 
 | Run | Story | Engine | Half of the gateways caught up; all | The last alert from before |
@@ -101,6 +101,9 @@ So rows can't be compared closely, and the slowest of ten machines sets the pace
 
 **The goals of 10 s and of no late alert are missed.** With the tunnel, these machines are over half full on a calm day. If a backlog cost what live samples do, 20 s of it would take them over 25 s, so they are near their limit.
 The gate also waits for every edge's answer, so the slowest machine paces all. To wait only for a backlog's own holders was not tried.
+
+**Run 11 has no verdict.** Its check ran out of 16 GiB near its end, and was not repeated. No alert was seen partial. Its storms' alerts took up to 1.2 s at the farm, so some were late, and the blackout's storm had its picture after 167 s, for 383 in run 6.
+Its faults came up to 3 s late, and headquarters' 7 s.
 
 Run 6 was checked, and no sample or alert was wrong. It had 2,938 late alerts, nearly all of two storms, which took up to 2.4 s at the farm. No picture was completed from the blackout until the link went down, 70 s after the return.
 The checker also faulted 45 first records for `not_dated`. They were written four minutes after the blackout, and later revised to complete. That was not traced.
