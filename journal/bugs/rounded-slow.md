@@ -36,18 +36,25 @@ At first an exact count also overruled a whole message's repeat. A leg that rese
 A second run shows at once only after three stamps, as a slow sensor's does. Until then it waits as in [clock-11](clock-11.md).
 The test's gateway rounds before it adds its clock's error, so some seeds' stamps are not whole seconds. The count and dating don't take those for rounded.
 
-**Open,** with `-draw line,mqtt,sparkplug,clocks`. The causes are from reading, and not yet shown by a fix.
+**The last three,** with `-draw line,mqtt,sparkplug,clocks`. Two show only in some orders, and other orders of 87750200 showed a fourth.
 
-- 87750200: the rest of second 75 came at 80 s, and the clock stepped back over it at 83 s. Revision 1, of 107 s, has only that second's first sample. Revision 2 has all.
-  `noteChanges` in `state/outdated.go` holds no record back for late periodic samples, since their lack shows as a gap. That of a second's rest does not.
-- 87750204: a twin's sample is there twice after a step back of 2 s. It is not traced. Such a step gets no offset, so both runs share stamps.
-- 87500209: a silence is dated 1.1 s late. A twin's copy of a rounded second is logged (`sift` in `series/twin.go`), and so heard at its arrival, where an exact one is dropped.
+| Seed | What it was | Cause | Fix |
+|---|---|---|---|
+| 87750200, order 3 | The rest of a second was `source_silent` for a revision | The frontier passed a second's first sample by 50 ms, so the rest came behind it and left no hole. Its replacement then waited for the clock's step | The frontier stops at a rounded time's last sample, and a hole begins there (`mayGetMore`) |
+| 87750200, order 4 | A sample 12 s from its true time was `as_sent` for a revision | Its value was in the first run too, and the other leg's copy of that passed for its first copy | Each turn of a value has its own copy (`firstCopy`) |
+| 87750204 | Nine samples twice, after a step back of 2 s | The second run began with the first one's value, alone in its message, and so passed for a resend. The other leg had it, and all that followed there counted as new | A whole second's start that goes on with new values begins another run (`beginsAnotherRun`) |
+| 87500209 | A silence dated 1.1 s late | A twin's copy of a rounded second is logged for the count, and so was heard | Its primary marks it (`markLagging`) |
+
+To have `noteChanges` hold a record back was not built. It needs a new word in the ledger, and would revise every open alert at each flush.
+To find a twin's copies when they are read was not built either: a feed may have forgotten the first copy by then.
 
 **Wrong guesses.** Dating's step was blamed for 87500009, where dating marked nothing. The order of arrival was blamed for the values of 87500008. `newChecker` was blamed for the silences.
 To spread a second's samples over it would let all else treat them as exact. That was not built: a sample's place depends on which are copies, and so would move as a second fills.
 
 **The limit.** The count proves nothing in a second that lacks samples, so a copy out of turn is kept there, unless its message shows that it begins the second. In one with more than the rate allows, a return can pass for a copy: if it is another edge's first sample, or two values return in a row.
 Records list each such second, and say that an equal sample is there once. A whole message that repeats the latest samples is a resend, as on any gateway. Sensors of over about 500 Hz may have too many samples to count.
+The rest of a second leaves no hole if the next second has overtaken it, or if the value was steady just before. It is then late input, as before. A copy is heard if its lane has moved since the first, or that is 30 s old, as with exact times.
 
 **Tests.** `TestTheRateTellsCopiesFromReturnsInARoundedTime`, `TestOneEntryMayHaveBothLegs`, `TestARoundedTimeIsNotSettledWhileAnEdgeMayHaveMoreOfIt`, `TestRoundedStampsAreASecondApart`, `TestALegThatLagsDoesNotMarkWhatCameOnTime`, `TestBirthsAheadOfRoundedStampsMarkNothing`, `TestARoundedSampleThatEqualsOneOfTheFirstRunStaysWithItsMessage`, `TestNoSilenceHoldsTheSamplesOfARoundedTime`,
-`TestATwinsMovedSampleReplacesWhatWasRecordedBesideALaterOne`, `TestASeamSetsNoPaceForRoundedTimes`, `TestAStepBackWithinARoundedSecondShowsByTheNextFlush`, and the simulation's `rounded_test.go`.
+`TestATwinsMovedSampleReplacesWhatWasRecordedBesideALaterOne`, `TestASeamSetsNoPaceForRoundedTimes`, `TestAStepBackWithinARoundedSecondShowsByTheNextFlush`,
+`TestTheRestOfARoundedSecondIsGivenOrLiesInAHole`, `TestAFirstRunsCopyDoesNotVouchForTheSameValueInASecond`, `TestALaggingLegsCopiesOfRoundedTimesAreNotHeard`, and the simulation's `rounded_test.go`.

@@ -209,7 +209,7 @@ func (g *group) addField(e *log.Entry) sample.Time {
 			if !r.IsSample() {
 				continue
 			}
-			if at := heardAt(r.Farm(), e.Arrived); r.isHeard() && (at < r.Farm() || at > r.Farm() && r.Mode != Last) {
+			if at := heardAt(r.Farm(), e.Arrived); r.isHeard() && !r.lags() && (at < r.Farm() || at > r.Farm() && r.Mode != Last) {
 				g.hearUntimely(int(r.Sensor), at)
 			}
 			if g.shape.OnChange {

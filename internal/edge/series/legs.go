@@ -19,10 +19,13 @@ const (
 	isLeg = 1 << 31
 	// unsettledLeg is set while a leg may be another under a new name.
 	unsettledLeg = 1 << 30
+	// laggingLeg is set on a sample that the other leg had brought to its primary, and that is logged all the same.
+	laggingLeg = 1 << 29
+	legFlags   = unsettledLeg | laggingLeg
 )
 
 // LegOf takes a hash of a leg's name.
-func LegOf(hash uint32) Leg { return Leg(hash&^unsettledLeg | isLeg) }
+func LegOf(hash uint32) Leg { return Leg(hash&^legFlags | isLeg) }
 
 // AsNew returns the leg for the first samples under a name. Another may have begun their time, so they follow all that it has.
 func (l Leg) AsNew() Leg { return l | unsettledLeg }
@@ -43,7 +46,9 @@ func (r *Reading) leg() Leg {
 
 func (r *Reading) hasLeg() bool { return r.leg() != 0 }
 
-func (r *Reading) legName() Leg { return r.leg() &^ unsettledLeg }
+func (r *Reading) legName() Leg { return r.leg() &^ legFlags }
+
+func (r *Reading) lags() bool { return r.leg()&laggingLeg != 0 }
 
 // catalog returns the version by which an edge read the turbine itself, or zero.
 func (r *Reading) catalog() uint32 { return r.Catalog - uint32(r.leg()) }

@@ -122,7 +122,9 @@ func (s *sensor) gapAfter(i int, period sample.Time) sample.Span {
 	if hasNext && follows(&s.kept[i], &s.kept[i+1], steps, step) && !s.mayHideLoss(i, len(steps) > 0, step) {
 		return sample.Span{}
 	}
-	gap.From = s.kept[i].Farm() + sample.Clearance(step)
+	if gap.From = s.kept[i].Farm() + sample.Clearance(step); s.mayGetMore(i) {
+		gap.From = s.kept[i].at()
+	}
 	return gap
 }
 
@@ -218,6 +220,9 @@ func (s *sensor) unbrokenFrom(t, limit, waited, period sample.Time) sample.Time 
 		if gap := s.gapAfter(i, period); !gap.Empty() && gap.From >= t && s.kept[i+1].arrived > waited {
 			return gap.From
 		}
+	}
+	if s.mayGetMore(last) {
+		return s.kept[last].at()
 	}
 	// A sensor may be faster than it is declared to be.
 	step := period

@@ -40,6 +40,13 @@ func (s *sensor) mayShare(l *logged) bool {
 	return l.MayBeRounded() && l.HasTime() && s.perSecond() > 0
 }
 
+// mayGetMore reports whether a kept sample's time is a rounded one, as it or the one before shows. More of that time would be served
+// just after it. So nothing beyond it may be given as whole, or their lack would show as no hole.
+func (s *sensor) mayGetMore(i int) bool {
+	shares := func(i int) bool { return i > 0 && s.kept[i].nudge > 0 && s.kept[i].Time == s.kept[i-1].Time }
+	return s.mayShare(&s.kept[i]) && (shares(i) || shares(i-1) && s.mayShare(&s.kept[i-1]))
+}
+
 func isOfBirth(l logged) bool { return l.Mode == Last }
 
 // needsRecount reports whether some samples that follow the settled ones may change what the count says of those.
@@ -127,10 +134,26 @@ func (s *sensor) firstCopy(l *logged) *logged {
 	if !l.hasLeg() || !s.mayShare(l) {
 		return l
 	}
-	for i := countThrough(s.resends, l.Farm()-1); i < len(s.resends) && byTime(s.resends[i], *l) < 0; i++ {
-		if other := &s.resends[i]; repeats(*other, *l) && other.legName() != l.legName() {
-			return other
+	returns := 0 // So many copies are of its value's earlier turns, which may be of another run of the clock.
+	for i := countThrough(s.kept, l.Farm()-1); byTime(s.kept[i], *l) < 0; i++ {
+		if repeats(s.kept[i], *l) && s.kept[i].legName() == l.legName() {
+			returns++
 		}
+	}
+	wasSame := false
+	for i := countThrough(s.resends, l.Farm()-1); i < len(s.resends) && byTime(s.resends[i], *l) < 0; i++ {
+		other := &s.resends[i]
+		if other.legName() == l.legName() {
+			continue
+		}
+		isSame := repeats(*other, *l)
+		if isSame && !wasSame {
+			if returns == 0 {
+				return other
+			}
+			returns--
+		}
+		wasSame = isSame
 	}
 	return l
 }
@@ -166,7 +189,10 @@ func countLeg(start, sent []logged, full int) []verdict {
 		if sent[i].opens || !isSteady(said) { // Else it may be a sensor's one sample too many.
 			from = 0
 		}
-		if at := indexOfRun(own[from:], said); at >= 0 {
+		if len(own) >= full && beginsAnotherRun(own, sent[i:], full) {
+			own, copies, fresh = append(own, said...), 0, copies
+			passed[taker] = len(own)
+		} else if at := indexOfRun(own[from:], said); at >= 0 {
 			passed[taker] = max(passed[taker], from+at+copies)
 		} else {
 			copies = resentOf(own, sent[i:][:lengthOf(sent[i:], func(l *logged) bool { return l.entry.Taker == taker })])
@@ -188,6 +214,24 @@ func countLeg(start, sent []logged, full int) []verdict {
 		return nil
 	}
 	return verdicts
+}
+
+// beginsAnotherRun takes a whole second, and what its leg has sent since. It reports whether that has the second's start, and goes on with
+// more new values than a sensor's one too many. The clock has then stepped back, and a start that repeats the first run's is no resend.
+func beginsAnotherRun(whole, next []logged, full int) bool {
+	if !next[0].opens {
+		return false
+	}
+	news := 0
+	for i, l := range next[:min(len(next), full)] {
+		if i > 0 && l.opens {
+			break
+		}
+		if !slices.ContainsFunc(whole, func(had logged) bool { return repeats(had, l) }) {
+			news++
+		}
+	}
+	return news > 1
 }
 
 // resentOf returns how many of the next samples repeat the last. A steady value shows no resend.

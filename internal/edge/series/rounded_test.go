@@ -7,6 +7,7 @@ import (
 	"strings"
 	"testing"
 
+	"github.com/windsnap/windsnap/internal/edge/log"
 	"github.com/windsnap/windsnap/internal/sample"
 	"github.com/windsnap/windsnap/internal/snapshot/records"
 )
@@ -39,6 +40,10 @@ func TestTheRateTellsCopiesFromReturnsInARoundedTime(t *testing.T) {
 		"two values return":                        {"E:abcd E:cdghij", "abcdcdghij"},
 		"on one leg of a twin":                     {"E:abcd E:cdghij X:abcdcdghij", "abcdcdghij"},
 		"a leg's first sample was not logged":      {"E:a X:bcdefghij E:bcdefghij Y:a", "abcdefghij"},
+		"a second run begins as the first did":     {"E:<a E:bcdefghij E:<a E:klmnopqrs", "abcdefghijaklmnopqrs"},
+		"and only one leg shows that at once":      {"E:<a E:bcdefghij X:abcdefghij E:<a E:klmnopqrs X:akl X:mnopqrs", "abcdefghijaklmnopqrs"},
+		"and its start is in a longer message":     {"E:<abcdefghij E:<abklmnopqr", "abcdefghijabklmnopqr"},
+		"a resend comes before a second run":       {"E:<a E:bcdefghij E:<a E:<klmnopqrst", "abcdefghijklmnopqrst"},
 		"a resend in a second that lacks samples":  {"E:ab F:ab F:c", "abc"},
 	} {
 		s := story{shape: tenHertz}
@@ -133,4 +138,97 @@ func TestASeamSetsNoPaceForRoundedTimes(t *testing.T) {
 		s.send(n*100*ms+100*ms, r)
 	}
 	s.expectHoles(t, between(5*second, 19*second))
+}
+
+// The sensor stops at 12 s. One leg has each sample 300 ms late, and the other 1.5 s later still. Their primary logs what WithoutRepeats leaves.
+func TestALaggingLegsCopiesOfRoundedTimesAreNotHeard(t *testing.T) {
+	const late, lag = 3, 15 // In steps of the sensor's.
+	s := story{shape: tenHertz}
+	var want []sample.Time
+	var logged []*log.Entry
+	for now := range sample.Time(150) {
+		for leg, n := range []sample.Time{now - late, now - late - lag} {
+			if n < 100 || n >= 120 {
+				continue
+			}
+			e := s.send(now*100*ms, on(LegOf(uint32(leg)), says(n/10*second, float64(n%3))))
+			if leg == 0 {
+				want = append(want, e.Arrived)
+			}
+			if rest, _ := WithoutRepeats(e, logged); rest != nil {
+				logged = append(logged, new(*rest))
+			}
+		}
+	}
+	g := &group{shape: s.shape}
+	s.entries = nil
+	for _, e := range logged {
+		s.entries = append(s.entries, *e)
+	}
+	g.addAll(s.entries)
+	var heard []sample.Time
+	for _, p := range g.hearings(between(0, 20*second))[0] {
+		heard = append(heard, p.Time)
+	}
+	expect(t, fmt.Sprint(heard), fmt.Sprint(want))
+	expect(t, len(pointsOf(s.read(between(0, 20*second)).Runs, 0)), 20)
+}
+
+// A flush ends within a second. The next comes before the feed goes on without it, or after.
+func TestTheRestOfARoundedSecondIsGivenOrLiesInAHole(t *testing.T) {
+	for _, cut := range []sample.Time{101, 105} {
+		for _, pause := range []sample.Time{second, 20 * second} {
+			s := story{shape: tenHertz}
+			f := NewFeed(s.shape, nil, t0)
+			var given []sample.Point
+			var holes sample.Spans
+			advance := func(now sample.Time) {
+				stretch, _ := f.Take(t0+now, true)
+				given = append(given, pointsOf(stretch.Runs, 0)...)
+				for _, hole := range stretch.Holes {
+					holes.Put(hole.Span)
+				}
+			}
+			for n := range sample.Time(120) {
+				now := n*100*ms + 10*ms
+				if n >= cut {
+					now += pause
+				}
+				advance(now)
+				f.Add(s.send(now, says(n/10*second, float64(n))))
+				advance(now)
+			}
+			advance(60 * second)
+			for _, p := range pointsOf(s.read(between(0, 20*second)).Runs, 0) {
+				isGiven := slices.ContainsFunc(given, func(g sample.Point) bool { return g.Time == p.Time })
+				if !isGiven && !holes.Meets(sample.Span{From: p.Time - 1, To: p.Time}) {
+					t.Errorf("with a pause of %v s before sample %d, sample %v is in no hole", pause.Seconds(), cut, p.Value)
+				}
+			}
+		}
+	}
+}
+
+// Both legs have the second on time. The clock then steps back over it, and one value comes again.
+func TestAFirstRunsCopyDoesNotVouchForTheSameValueInASecond(t *testing.T) {
+	s := story{shape: tenHertz}
+	send := func(at sample.Time, leg Leg, values ...float64) {
+		message := []Reading{on(leg, says(9*second, values[0]))}
+		for _, value := range values[1:] {
+			message = append(message, on(leg, says(10*second, value)))
+		}
+		s.send(at, message...)
+	}
+	for i, leg := range []Leg{legA, legB} {
+		send(11*second+sample.Time(i), leg, 50, 0, 1, 2, 3, 4, 5, 6, 7, 8, 9)
+	}
+	send(25*second, legA, 51, 10, 11, 12, 13, 14, 15, 16, 17, 18, 3)
+	stretch := s.read(between(10*second-1, 12*second))
+	points := pointsOf(stretch.Runs, 0)
+	expect(t, len(points), 20)
+	for _, p := range points[10:] {
+		if !slices.ContainsFunc(stretch.Caveats, func(c records.Caveat) bool { return c.Timing == records.Unverified && c.Span.Has(p.Time) }) {
+			t.Errorf("%v came 15 s late, and has no mark", p.Value)
+		}
+	}
 }

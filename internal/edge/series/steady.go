@@ -121,6 +121,9 @@ func (s *steady) add(e part) (earliest sample.Time, extends bool) {
 		s.slowest, s.due = min(s.slowest, p.last), min(s.due, p.last+sample.Clearance(min(p.step, s.shape.Period)))
 	}
 	s.known.To = s.slowest + sample.Clearance(s.shape.Period)
+	if s.slowest == s.known.From && s.slowest%sample.Second == 0 && s.shape.Period <= sample.Second/2 { // It may be the first of a rounded second.
+		s.known.To, s.due = s.slowest, s.slowest
+	}
 	return s.earliest, true
 }
 

@@ -39,13 +39,14 @@ func isSameSample(a, b Reading) bool {
 
 // WithoutRepeats takes out of a periodic entry the samples that some earlier ones have, and says which of those it has gone by.
 // The rest is nil if nothing is left. If they differ on any sample, all of the entry is left, since its clock may have stepped back.
+// So it is with rounded times.
 func WithoutRepeats(e *log.Entry, earlier []*log.Entry) (rest *log.Entry, used []int) {
 	own := sieves.Get().(*sieve)
 	defer sieves.Put(own)
 	own.used, own.left, own.data, own.hasNews = nil, own.left[:0], own.data[:0], false
 	for kind, section := range e.FieldSections {
 		if own.had = appendEarlier(own.had[:0], earlier, kind, e.Span); !own.sift(kind, section) {
-			return e, nil
+			return own.markLagging(e, earlier), nil
 		}
 	}
 	if own.used == nil {
@@ -107,6 +108,59 @@ func (s *sieve) sift(kind sample.KindID, section []byte) bool {
 		s.left, s.data = append(s.left, kind), log.AppendSection(s.data, kind, AppendReadings(nil, s.readings))
 	}
 	return true
+}
+
+// markLagging returns an entry whose copies of the other leg's samples say so. They are needed for the count of a rounded second,
+// but show no life: a silence begins with the first copy of the last sample.
+func (s *sieve) markLagging(e *log.Entry, earlier []*log.Entry) *log.Entry {
+	s.data = s.data[:0]
+	hasMarks := false
+	for kind, section := range e.FieldSections {
+		s.had, s.readings = appendEarlier(s.had[:0], earlier, kind, e.Span), slices.AppendSeq(s.readings[:0], Readings(log.SectionBody(section)))
+		marks, next := 0, 0
+		for i := range s.readings {
+			r := &s.readings[i]
+			if r.Mode != Timed || !r.hasLeg() {
+				continue
+			}
+			var same []earlierSample
+			if next, same = atTimeOf(s.had, next, r); leadOver(r, same, s.readings[:i]) > 0 {
+				r.SetLeg(r.leg() | laggingLeg)
+				marks++
+			}
+		}
+		if marks == 0 {
+			s.data = append(s.data, section...)
+			continue
+		}
+		s.data, hasMarks = log.AppendSection(s.data, kind, AppendReadings(nil, s.readings)), true
+	}
+	if hasMarks {
+		e = new(*e)
+		e.Data = slices.Clone(s.data)
+	}
+	return e
+}
+
+// leadOver returns how many more times the other legs have been the first with a sample than its own has lagged with it.
+// It takes the earlier samples of its time, and what its message has before it.
+func leadOver(r *Reading, earlier []earlierSample, before []Reading) (lead int) {
+	count := func(other *Reading) {
+		switch isOwn := other.legName() == r.legName(); {
+		case !isSameSample(*other, *r):
+		case isOwn && other.lags():
+			lead--
+		case !isOwn && !other.lags():
+			lead++
+		}
+	}
+	for i := range earlier {
+		count(&earlier[i].Reading)
+	}
+	for i := len(before) - 1; i >= 0 && lead > 0 && bySensorAndTime(&before[i], r) == 0; i-- {
+		count(&before[i])
+	}
+	return lead
 }
 
 // appendEarlier appends the samples of a kind in a span that came with times, by sensor and time.
