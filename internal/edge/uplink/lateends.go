@@ -71,6 +71,9 @@ func (s *session) copyIfLate(ctx context.Context, e ending) error {
 			break
 		}
 		pieces, marks := s.Farm.PullCopies(ctx, e[0].group.Turbine, sample.KindsOf(kinds...), span)
+		if s.awaitLead(ctx) != nil {
+			break // It is too late for a copy, or watchLead is about to end the session.
+		}
 		if err := s.sendEnds(e[0], pieces, marks); err != nil {
 			return err
 		}
