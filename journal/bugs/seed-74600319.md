@@ -11,4 +11,4 @@ Its first revision has the empty span of [records in doubt](../records-in-doubt.
 
 **Fix.** Only a check names a backlog, and one comes before each report. A left-over backlog's wait ends, after a last look, once its source is heard 15 s beyond it and no watch doubts a backlog of it.
 
-**Tests.** `TestAWatchThatBeginsWithABacklogNamesItOnlyIfItIsUnproved`, `TestALeftOverBacklogKeepsRecordsPartialOnlyUntilItsSourceIsLive`, and both seeds.
+**Tests.** `TestAWatchThatBeginsWithABacklogNamesItOnlyIfItIsUnproved`, `TestALeftOverBacklogKeepsRecordsPartialOnlyUntilItsSourceIsLive`, and seed 74600499. Seed 74600319 now shows [another bug](starved-step.md).
