@@ -5,3 +5,5 @@
 **It shows** thus. A gateway's clock is 60 s slow, and the farm is starved until 61 s. A revision that is saved at 138 s lists its wind speed as `not_dated`, where the check finds no backlog whose end was to come. The next, a second later, is complete.
 
 **Open.** The cause has not been traced, so it may be the farm's or the check's.
+
+Seed 74600319 with `-order 8` fails the same check at c4d06e9e: a revision of 80.75 s is `not_dated`, and the next is complete 1.6 s later. That is how [its mended bug](seed-74600319.md) showed, so that fix may not be whole.

@@ -19,4 +19,4 @@ It was not traced why those looks found nothing, or why that one is called for s
 
 So the bug is older than that work. The latest came at 86.6 s, on f1944a03.
 
-**Open.** No fix was tried. The expected failure plays order 23.
+**Open.** No fix was tried. The expected failure plays order 42, which fails at c4d06e9e. Any change to the engine can move it.
