@@ -287,3 +287,7 @@ Judged by reading, by somebody who wrote none of them.
 **Looser, and yet to be judged by somebody else.** `TestWhateverIsLostEachAlertIsDecidedAndEnds` wanted every alert that stands confirmed, and seeds 169, 185, 313, 457 and 553 left one `unjudged`.
 The [promises](../docs/promises.md#an-alerts-standing) give that standing to a silence whose input a budget drops before it is confirmed ([unproven-silence](bugs/unproven-silence.md)), so the test was wrong.
 It now takes that only for a silence that is cleared, had only been provisional, and has a `hold_full` hole of its own turbine in what bears on it.
+
+## A resend behind a birth
+
+**Looser, and yet to be judged by somebody else.** `unlessWentBack` also allows `not_dated` up to 2 s after a sample came behind a Sparkplug birth, if no copy had come before ([seed-63000001](bugs/seed-63000001.md)).

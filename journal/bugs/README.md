@@ -1001,3 +1001,4 @@ With "No wrong answer", what is left concerns only tests, cost or reach. Open on
 | [seed-63000023](seed-63000023.md) | a blackout joins the faults of a rule that also tests silence | Mended |
 | [seed-63000126](seed-63000126.md) | a gap of a source is put down to a dead edge | Mended |
 | [seed-62004019](seed-62004019.md) | a chattering state lost its samples after a step back | Mended |
+| [seed-63000001](seed-63000001.md) | a check faults `not_dated` after a resend behind a birth | Check replaced |

@@ -49,6 +49,7 @@ func (w *sparkplugWire) post(ctx context.Context, addr string, message []*readin
 	isUndeclared := func(x *reading) bool { return !slices.Contains(w.declared, x.sensor) }
 	if isNew || w.commanded || slices.ContainsFunc(message, isUndeclared) {
 		requests = append(requests, w.birth())
+		w.run.sent.markBehindBirth(message)
 	}
 	if len(message) > 0 {
 		requests = append(requests, w.publish("NDATA", message))

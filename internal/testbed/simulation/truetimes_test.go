@@ -57,7 +57,10 @@ func (r *run) readDates() map[*sensor]*dates {
 	span := sample.Span{From: r.dataFrom - 3*sample.Hour, To: sample.Now() + minute}
 	for _, g := range r.sent.gateways {
 		running := slices.DeleteFunc(slices.Clone(r.groups[g.farm].machines), func(m *machine) bool { return m.process == nil || m.retiring })
-		if !g.isDatedByFarm() || len(running) == 0 {
+		if len(running) == 0 {
+			continue
+		}
+		if g.readFirstComings(running[0]); !g.isDatedByFarm() {
 			continue
 		}
 		for _, sensors := range g.kinds {

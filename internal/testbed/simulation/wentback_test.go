@@ -6,6 +6,8 @@ import (
 	"testing"
 
 	"github.com/windsnap/windsnap/api"
+	"github.com/windsnap/windsnap/internal/edge/log"
+	"github.com/windsnap/windsnap/internal/edge/series"
 	"github.com/windsnap/windsnap/internal/sample"
 	"github.com/windsnap/windsnap/internal/testbed/sim"
 )
@@ -21,7 +23,7 @@ func (a *audit) unlessWentBack(stream api.Stream, gap sample.Span, by sample.Tim
 }
 
 // wentBackFrom returns the times to which samples could belong that came after one with a much later stamp.
-// Each lies between the last that had come with no break, and its own arrival.
+// Each lies between the last that had come with no break, and its own arrival. A resend behind a birth counts only if no copy had come before.
 func (s *sensor) wentBackFrom(by sample.Time) (spans sample.Spans) {
 	sent := slices.DeleteFunc(slices.Clone(s.readings), func(x *reading) bool { return x.sent == 0 || x.sent > by })
 	slices.SortStableFunc(sent, func(x, y *reading) int { return cmp.Or(cmp.Compare(x.sent, y.sent), cmp.Compare(x.taken, y.taken)) })
@@ -34,8 +36,63 @@ func (s *sensor) wentBackFrom(by sample.Time) (spans sample.Spans) {
 		case i > 0 && x.follows(sent[i-1]) && x.isPrompt():
 			live = min(x.taken, x.at)
 		}
+		if x.behindBirth != 0 && x.behindBirth <= x.firstCame && x.firstCame <= by {
+			spans = spans.Add(sample.Span{From: x.taken - clockTolerance, To: x.firstCame + clockTolerance})
+		}
 	}
 	return spans
+}
+
+// markBehindBirth takes a message that is about to follow a Sparkplug birth.
+func (l *sentLog) markBehindBirth(message []*reading) {
+	now := sample.Now()
+	l.note(message, func(x *reading) {
+		all := x.sensor.readings
+		if x.sent == 0 || x.behindBirth != 0 || len(all) == 0 {
+			return
+		}
+		if born := all[len(all)-1]; born.sent != 0 && x.stamp < born.stamp-clockTolerance {
+			x.behindBirth = now
+		}
+	})
+}
+
+// readFirstComings asks an edge when the farm first had what was sent again behind a birth. The gateway can't know.
+func (g *gateway) readFirstComings(edge *machine) {
+	query := log.Query{Turbine: g.turbine}
+	var resent []*reading
+	g.run.sent.mu.Lock()
+	for _, s := range slices.Concat(g.kinds...) {
+		for _, x := range s.readings {
+			if x.behindBirth != 0 && x.firstCame == 0 {
+				resent, query.Kinds = append(resent, x), query.Kinds.Or(sample.KindsOf(s.kind.ID))
+				query.Span = query.Span.Hull(instant(x.stamp)).Hull(instant(x.taken))
+			}
+		}
+	}
+	g.run.sent.mu.Unlock()
+	if len(resent) == 0 {
+		return
+	}
+	type stamped struct {
+		kind   sample.KindID
+		sensor int
+		stamp  sample.Time
+	}
+	first := map[stamped]sample.Time{}
+	for _, e := range edge.process.edge.Inputs().Sink.Gather(g.run.ctx, query) {
+		if e.Form != log.Field || e.Flags&(log.Carry|log.Void) != 0 {
+			continue
+		}
+		for kind, section := range e.FieldSections {
+			for r := range series.Readings(log.SectionBody(section)) {
+				if key := (stamped{kind, int(r.Sensor) + 1, r.Time}); r.IsSample() {
+					first[key] = min(cmp.Or(first[key], never), e.Arrived)
+				}
+			}
+		}
+	}
+	g.run.sent.note(resent, func(x *reading) { x.firstCame = first[stamped{x.sensor.kind.ID, x.sensor.Sensor, x.stamp}] })
 }
 
 // isPrompt reports whether it was acknowledged with its own flush.
@@ -80,5 +137,29 @@ func TestAStepBackWithinADoubtBlamesNoSource(t *testing.T) {
 	s.befall(0, sim.Clock, 25_587*milli, 0, -5)
 	s.befall(0, sim.Outage, 31_300*milli, 70*second, 0)
 	s.trip(rawLimit, 1, 1, 16*second)
+	play(t, s, nil, standing(1))
+}
+
+// A sample of 20 s is sent again at 23 s, behind a birth.
+func TestChecksTakeAResendForGoingBackOnlyIfItCameFirstBehindABirth(t *testing.T) {
+	for _, c := range []struct {
+		came, by, gap sample.Time
+		isRight       bool
+	}{{24, 50, 25, true}, {20, 50, 21, false}, {0, 50, 21, false}, {24, 23, 25, false}, {24, 50, 27, false}, {24, 50, 17, false}} {
+		x := &reading{taken: 20 * second, stamp: 20 * second, sent: 20 * second, behindBirth: 23 * second, firstCame: c.came * second}
+		if s := (&sensor{readings: []*reading{x}}); c.isRight != s.wentBackFrom(c.by*second).Meets(instant(c.gap*second)) {
+			t.Errorf("the checks are wrong about %+v", c)
+		}
+	}
+}
+
+// A gap has put a node's times in doubt, and its next message is lost with an edge. On a slow link that comes over a second behind the birth. Then the node is cut off.
+func TestALostMessageThatFollowsABirthHasGoneBack(t *testing.T) {
+	s := loneTurbine(sparkplug, newestFirst)
+	s.gateways[0].every, s.gatewayBits = 5*second, 160_000
+	s.befall(0, sim.Silence, 11*second, 3*second, 0)
+	s.add(fault{kind: powerOff, at: 19_500 * milli, length: 10 * second, farm: 1, machine: 2})
+	s.befall(0, sim.Outage, 24_500*milli, 200*second, 0)
+	s.trip(rawLimit, 1, 1, 8*second)
 	play(t, s, nil, standing(1))
 }
