@@ -18,7 +18,7 @@ The heavy scripts, those of 0.1.0's bugs, and any comparison of speed with 0.5.0
 
 ## After the work on speed
 
-`.ci/run` **failed** on 06b9db3d, on 32 cores. None of these is traced or mended, and none is among the known issues yet.
+`.ci/run` **failed** on 06b9db3d, on 32 cores. All of these have since been mended.
 
 | Step | Failure |
 |---|---|
@@ -28,7 +28,8 @@ The heavy scripts, those of 0.1.0's bugs, and any comparison of speed with 0.5.0
 | units | `TestPymodbusIsReadInEveryTypeAndNeverWritten` waits for a connection's end |
 | races | `TestAnEntryCostsNoMoreWhenTenTimesAsManyWait` has 113 allocations, against 100 |
 
-Seeds 71400045, 78000901 and 24900064 were also seen to fail, and are not listed either.
+The first was the test's own bridge, which had lost its habit. The seeds were engine faults, as were Modbus's poll and the allocations. `blackout` had one fault in the record and one in the checker.
+Seeds 71400045 and 78000901, which were also seen to fail, were [the checks' fault](bugs/seed-71400045.md), and 24900064 is [seed-71321201](bugs/seed-71321201.md).
 
 0.5.0 and 2e3e358c were timed alternately at full size, on seeds 8301 to 8303, side by side on an AMD EPYC virtual machine: `site-failure` on 14 cores, `backlog` on 12 and `storm` on 6.
 Only `storm` was checked. The host starved 0.5.0's first run, whose `storm` had 786 late alerts and whose `site-failure` did not finish.
