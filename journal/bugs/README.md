@@ -7,7 +7,9 @@ With "No wrong answer", what is left concerns only tests, cost or reach. Open on
 | Bug | What goes wrong | State |
 |---|---|---|
 | [starved-step](starved-step.md) | a clock's step back on starved edges is dated late | Open |
-| [rounded-slow](rounded-slow.md) | samples with rounded times are doubled, marked or left out | Mended, but for one seed and a limit |
+| [rounded-slow](rounded-slow.md) | samples with rounded times are doubled, marked or left out | Mended, but for a limit |
+| [rounded-twice](rounded-twice.md) | a twin's rounded samples count twice after a step back | Open |
+| [feed-after-blackout](feed-after-blackout.md) | a restarted edge's feed shows no notice while it waits for its ledger | Open |
 | [twin-one-time](twin-one-time.md) | a twin's samples of one time count twice | Mended, but for a limit |
 | [seed-62000064](seed-62000064.md) | a steady sensor's record lists no step of its clock | Check replaced |
 | [seed-71400045](seed-71400045.md) | three checks faulted answers that were right | Check replaced |

@@ -48,7 +48,7 @@ The test's gateway rounds before it adds its clock's error, so some seeds' stamp
 To have `noteChanges` hold a record back was not built. It needs a new word in the ledger, and would revise every open alert at each flush.
 To find a twin's copies when they are read was not built either: a feed may have forgotten the first copy by then.
 
-**Open.** In 87500103, with or without those four fixes, 14 samples of the second after a step back of an hour are at the farm twice. It is not traced.
+**Open:** [rounded-twice](rounded-twice.md).
 
 **Wrong guesses.** Dating's step was blamed for 87500009, where dating marked nothing. The order of arrival was blamed for the values of 87500008. `newChecker` was blamed for the silences.
 To spread a second's samples over it would let all else treat them as exact. That was not built: a sample's place depends on which are copies, and so would move as a second fills.
