@@ -284,10 +284,25 @@ Judged by reading, by somebody who wrote none of them.
 
 ## An unjudged silence among stories of chance
 
-**Looser, and yet to be judged by somebody else.** `TestWhateverIsLostEachAlertIsDecidedAndEnds` wanted every alert that stands confirmed, and seeds 169, 185, 313, 457 and 553 left one `unjudged`.
+**Looser,** and [judged below](#the-last-of-060). `TestWhateverIsLostEachAlertIsDecidedAndEnds` wanted every alert that stands confirmed, and seeds 169, 185, 313, 457 and 553 left one `unjudged`.
 The [promises](../docs/promises.md#an-alerts-standing) give that standing to a silence whose input a budget drops before it is confirmed ([unproven-silence](bugs/unproven-silence.md)), so the test was wrong.
 It now takes that only for a silence that is cleared, had only been provisional, and has a `hold_full` hole of its own turbine in what bears on it.
 
 ## A resend behind a birth
 
-**Looser, and yet to be judged by somebody else.** `unlessWentBack` also allows `not_dated` up to 2 s after a sample came behind a Sparkplug birth, if no copy had come before ([seed-63000001](bugs/seed-63000001.md)).
+**Looser,** and [judged below](#the-last-of-060). `unlessWentBack` also allows `not_dated` up to 2 s after a sample came behind a Sparkplug birth, if no copy had come before ([seed-63000001](bugs/seed-63000001.md)).
+
+## The last of 0.6.0
+
+Judged by reading, by somebody who wrote none of them. All stay, and none lets a lost sample or a wrong alert pass.
+
+| Check | Verdict |
+|---|---|
+| `unlessWentBack`: a resend behind a birth | Looser, as the manual is: to the farm those times did go back. It excuses only a reason, since a kept sample in a final gap fails first. A resend whose copy came before the birth was sent, as in [seed-71003214](bugs/seed-71003214.md), still fails. But the first arrival is the word of the farm's own logs, a copy that comes while the birth is on its way counts as behind it, and a gap need only touch the span |
+| `isUnjudgedWithCause` | As strict as the promise. The hole is the story's own, and the alert must be a cleared silence that went straight from provisional to `unjudged`. Any other alert must still be confirmed |
+| `verify` on the previous release's export | As strict. It wants the new line once, word for word, and all else as before |
+| `openSensors` | What the page shows is checked as before. It asks again for 90 s after any problem, and not only a farm's late answer, so a page that fails now and then would pass |
+| A rule that is changed behind a dialog | As strict. The wait brings about the race that the test is for, and it wants the same refusal |
+| Trends' `step` of `7m` or `50m` | Follows the manual, which now rounds those up. `TestTrendsTakeEpochTimesAndAnyStep` wants the exact step, and four other refusals take their place |
+| `snapshot download -o x.csv` | That is now a table, so the refusal is tested with `.parquet`. The table is tested through the API, but no test of the command asks for one |
+| The pages' selectors | As strict. They follow new labels, and a dotted line. Alerts' ids have one length, so a link's prefix names one alert |
