@@ -6,4 +6,6 @@
 
 **Cause.** Not traced, so it is not known to be a limit.
 
+The same line of the known issues has what [rounded-slow](rounded-slow.md) leaves by reading, with no test: sensors of over 500 Hz, a copy that is heard, and a second that the next overtakes.
+
 **Test.** That seed.
