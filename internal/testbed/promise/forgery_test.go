@@ -102,6 +102,7 @@ func (f forgery) miss(rule string) {
 	id := f.alert(rule).ID
 	f.Run.Feed = slices.DeleteFunc(f.Run.Feed, func(s record.Sighting) bool { return s.Alert.ID == id })
 	f.List = slices.DeleteFunc(f.List, func(a api.Alert) bool { return a.ID == id })
+	f.Linked = slices.DeleteFunc(f.Linked, func(a api.Alert) bool { return a.ByHand.MoreOf == id })
 }
 
 // missInBlackout misses an alert whose turbine dies just after it, as the farm comes back
