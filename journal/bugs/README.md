@@ -8,6 +8,7 @@ With "No wrong answer", what is left concerns only tests, cost or reach. Open on
 |---|---|---|
 | [starved-step](starved-step.md) | a clock's step back on starved edges is dated late | Open |
 | [rounded-slow](rounded-slow.md) | samples with rounded times are doubled, marked or left out | Mended, but for a limit |
+| [stale-tally](stale-tally.md) | health counts a message as parked that has been read | Open |
 | [rounded-twice](rounded-twice.md) | a twin's rounded samples count twice after a step back | Open |
 | [feed-after-blackout](feed-after-blackout.md) | a restarted edge's feed shows no notice while it waits for its ledger | Open |
 | [twin-one-time](twin-one-time.md) | a twin's samples of one time count twice | Mended, but for a limit |

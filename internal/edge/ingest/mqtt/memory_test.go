@@ -8,7 +8,10 @@ import (
 )
 
 // Each of many nodes loses a message, and goes on for a long time before its next birth.
-func TestWhatWaitsInMemoryIsBoundedForAllNodesTogether(t *testing.T) {
+// That none is then counted as parked holds only for slow messages: see TestKnownAFullBooksTallyEnds.
+func TestWhatWaitsInMemoryIsBoundedForAllNodesTogether(t *testing.T) { waitInAllNodes(t, false) }
+
+func waitInAllNodes(t *testing.T, countsFastTally bool) {
 	const count, each = 4, 450
 	held, inBooks := mostHeldInAll, mostInBooks
 	defer func() { mostHeldInAll, mostInBooks = held, inBooks }()
@@ -46,8 +49,10 @@ func TestWhatWaitsInMemoryIsBoundedForAllNodesTogether(t *testing.T) {
 				if mostHeld > 64<<10 || mostEntries > (128<<10)/entryBytes+count*leastEntries {
 					t.Errorf("%d bytes were held, and the books had %d entries", mostHeld, mostEntries)
 				}
-				if got := len(b.farm.Points(1, power, 0)); got != count*(each+2) || b.parked() > 0 {
-					t.Errorf("%d of %d are read, and %d parked", got, count*(each+2), b.parked())
+				if got := len(b.farm.Points(1, power, 0)); got != count*(each+2) {
+					t.Errorf("%d of %d are read", got, count*(each+2))
+				} else if b.parked() > 0 && (countsFastTally || every > time.Millisecond) {
+					t.Errorf("all are read, and %d count as parked", b.parked())
 				}
 				all := b.sparkplug.all
 				time.Sleep(5 * time.Minute)

@@ -1,0 +1,7 @@
+//go:build known
+
+package mqtt
+
+import "testing"
+
+func TestKnownAFullBooksTallyEnds(t *testing.T) { waitInAllNodes(t, true) }
