@@ -42,3 +42,51 @@ Only `storm` was checked. The host starved 0.5.0's first run, whose `storm` had 
 | `site-failure`: lone pictures' p99, without `held` | none, 127, 15 | 80, 79, 24 |
 
 So only the storm has clearly gained.
+
+## Against 0.5.0, after the second work on speed
+
+0.5.0 (6faf387b) and ff7ef83b took turns at full size on a 32-core AMD EPYC virtual machine, 0.5.0 first. Both used ff7ef83b's test bed. Later commits are not measured.
+
+    experiments/side-by-side/run ./windsnap DIR SEED 326 0-13:site-failure/times 14-25:backlog/times 26-31:storm,ingest/times -- --engine ENGINE --until-lone
+
+The seeds were 10677, 11505 and 12343. None had been played. They were picked for stories of 262 to 264 s, where about 270 is usual, so that a run would fit its 326 s.
+
+**The host was short of processors in the first three runs of the six:** two of 0.5.0's and one of ff7ef83b's. So only the third pair compares like with like, and the second flatters ff7ef83b.
+Every `storm` was checked, and `ingest` in the second and third pairs, where its check ended before the stop. `backlog` and `site-failure` were not.
+
+| Scenario | Figure | 0.5.0 | ff7ef83b |
+|---|---|---|---|
+| | The cores' wait for the host's, in all, s | 2,847, 1,849, 4 | 1,965, 17, 5 |
+| `storm` | Violations, all of lateness | 8,159, 0, 0 | 0, 0, 0 |
+| | Slowest picture, s | 2.05, 1.15, 0.91 | 0.62, 0.60, 0.55 |
+| | Slowest alert at the farm, s | 3.33, 0.45, 0.33 | 0.71, 0.29, 0.35 |
+| | Slowest alert at HQ, s | 7.04, 0.89, 0.67 | 1.21, 0.72, 0.69 |
+| | Edges' cores | 2.81, 1.68, 1.48 | 1.76, 1.49, 1.54 |
+| | Peak memory of an edge, MiB | 382, 348, 343 | 360, 351, 356 |
+| `backlog` | The outage's last alert, s | none, 60.3, 23.6 | 25.1, 21.9, 18.4 |
+| | Caught up, s | none, 89.6, 28.4 | 38.6, 21.7, 20.3 |
+| | Slowest picture, with the outage, s | none, 132.5, 91.7 | 65.9, 69.3, 65.3 |
+| | Slowest alert at the farm, with the outage, s | none, 71.8, 81.8 | 80.1, 81.4, 76.5 |
+| | Edges' cores | 6.28, 4.22, 3.27 | 3.63, 3.45, 2.90 |
+| | Peak memory of an edge, MiB | 1,510, 1,340, 1,547 | 1,076, 1,190, 1,046 |
+| `site-failure` | Lone pictures, with `held` or without | none | none |
+| | Edges' cores | none, 6.93, 6.55 | 6.41, 5.35, 5.51 |
+| | Peak memory of an edge, MiB | none, 1,362, 1,405 | 1,165, 1,555, 1,439 |
+| `ingest` | Violations | unchecked, 0, 0 | unchecked, 0, 0 |
+| | M samples a CPU-second | 2.15, 4.93, 6.26 | 4.54, 6.45, 6.59 |
+| | Peak memory of an edge, MiB | 1,080, 873, 876 | 956, 917, 903 |
+
+**`site-failure` gave no times.** Five runs were stopped about 10 s after the story's end, before they had printed any. The limit left too little room, and whether they still waited for a picture or were gathering their records is not known.
+In the other, 0.5.0's first, a generator never caught up, and the run gave up half way. 0.5.0's first `backlog` was stopped at its story's end too, with 107 of 205 alerts complete.
+The last counts of complete alerts in `site-failure` are no substitute. About 680 of its alerts are lone:
+
+| Seed | At the story's second | 0.5.0 | ff7ef83b |
+|---|---|---|---|
+| 10677 | 266 | none | 561 |
+| 11505 | 264 | 213 | 679 |
+| 12343 | 250 and 249 | 651 | 649 |
+
+So with the host short of processors, ff7ef83b still lacked over 100 lone pictures after their windows had ended.
+
+The storm's gain holds: each of its three runs beats 0.5.0's best. In the one quiet pair, `backlog` recovered about a quarter sooner in a third less memory, `site-failure` took 16% less processor time, and `ingest` did 5% more for it.
+One pair doesn't establish those, and 0.5.0's last alert in `backlog` has come after 19 s, above. The goals for the storm's picture (0.5 s), the recovery (6 s), `site-failure`'s cores (3) and `ingest` (12 M) are all missed.
