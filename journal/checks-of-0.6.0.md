@@ -90,3 +90,15 @@ So with the host short of processors, ff7ef83b still lacked over 100 lone pictur
 
 The storm's gain holds: each of its three runs beats 0.5.0's best. In the one quiet pair, `backlog` recovered about a quarter sooner in a third less memory, `site-failure` took 16% less processor time, and `ingest` did 5% more for it.
 One pair doesn't establish those, and 0.5.0's last alert in `backlog` has come after 19 s, above. The goals for the storm's picture (0.5 s), the recovery (6 s), `site-failure`'s cores (3) and `ingest` (12 M) are all missed.
+
+## `.ci/run` on be0cbe7f
+
+On a fresh clone and 32 cores, three steps failed.
+
+| Step | Failure | Then |
+|---|---|---|
+| clusters, quick | A forged miss kept its alert's linked snapshot, which the new recording has | The forgery is mended |
+| quick | [stale-tally](bugs/stale-tally.md) | Open |
+| races | Go's build cache was trimmed under it | It passed when run again |
+
+Seeds 74600319 and 6000827 left `once_failed.txt` for the known issues, as [starved-step](bugs/starved-step.md) and [feed-after-blackout](bugs/feed-after-blackout.md). Each is late in some orders only, and a change to the engine can bring such an order to any listed seed.
