@@ -16,6 +16,8 @@ type NamedRule struct {
 	Name  string `json:"name"`
 	Text  string `json:"text"`
 	Trial bool   `json:"trial,omitempty"`
+	// NewName, if set, is what the rule is called from now on.
+	NewName string `json:"new_name,omitempty"`
 	// Version, if set, refuses a change unless the rule is still in force at that version.
 	Version int `json:"version,omitempty"`
 	// Source, such as a file and a line, is only for messages.

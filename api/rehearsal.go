@@ -22,6 +22,7 @@ type Tried struct {
 	// Trends says that it was tried on those, and Caveats what they can't show of it.
 	Trends  bool     `json:"trends,omitempty"`
 	Caveats []string `json:"caveats,omitempty"`
+	Sensor  string   `json:"sensor,omitempty"` // On trends, the first that it reads.
 	// Next is the request for the turbines or farms that are left.
 	Next *TryRequest `json:"next,omitempty"`
 }

@@ -33,6 +33,8 @@ type Check struct {
 // LimitRequest asks what some rules' texts would be with another limit. From and To are typed as in a rule, perhaps with a unit.
 type LimitRequest struct {
 	Texts []string `json:"texts"`
+	// Names, if given, are those of the same rules.
+	Names []string `json:"names,omitempty"`
 	From  string   `json:"from"`
 	To    string   `json:"to"`
 }
@@ -40,7 +42,8 @@ type LimitRequest struct {
 // NewLimit is one of those texts, which is unchanged if it has no such limit.
 type NewLimit struct {
 	Text string `json:"text"`
-	Unit string `json:"unit"` // That in which its old limit is the one asked for. Several have commas between.
+	Name string `json:"name,omitempty"` // With the new limit, if it told the old one.
+	Unit string `json:"unit"`           // That in which its old limit is the one asked for. Several have commas between.
 	// Sorts says what kind of limit each changed one is, such as "below, in °C" or "compare with farm, above, in °C".
 	Sorts []string `json:"sorts,omitempty"`
 }

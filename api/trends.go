@@ -47,3 +47,54 @@ type TrendsImported struct {
 	Stored   int `json:"stored"`
 	Measured int `json:"measured"`
 }
+
+// The most that a TrendFileImport may have, as it is sent and once gzip is undone.
+const MaxTrendFileMB, MaxTrendTextMB = 50, 250
+
+// TrendFileImport is a SCADA system's CSV of ten-minute values, with the options of "windsnap trends import".
+type TrendFileImport struct {
+	Name         string            `json:"name"` // Only for messages.
+	Data         []byte            `json:"data"`
+	Farm         int               `json:"farm,omitempty"`
+	Turbine      string            `json:"turbine,omitempty"`
+	Zone         string            `json:"zone,omitempty"`
+	StampedAtEnd bool              `json:"stamped_at_end,omitempty"`
+	Dates        string            `json:"dates,omitempty"`
+	Decimal      string            `json:"decimal,omitempty"`
+	Columns      map[string]string `json:"columns,omitempty"`
+	Remove       bool              `json:"remove,omitempty"`
+	DryRun       bool              `json:"dry_run,omitempty"`
+}
+
+// TrendFileImported answers that. Only a dry run has a Problem, which refuses a real one.
+type TrendFileImported struct {
+	File    TrendFile `json:"file"`
+	Problem string    `json:"problem,omitempty"`
+	TrendsImported
+}
+
+// TrendFile is what an import will store of a file, and what it leaves out.
+type TrendFile struct {
+	Name     string            `json:"name"`
+	Values   int               `json:"values"`
+	Turbines int               `json:"turbines"`
+	Since    Time              `json:"since,omitempty"`
+	Until    Time              `json:"until,omitempty"`
+	Sensors  []TrendFileSensor `json:"sensors,omitempty"`
+	// LeftOut has the headings that name no sensor, and Unknown the keys of Columns that would bring those in.
+	LeftOut []string `json:"left_out,omitempty"`
+	Unknown []string `json:"unknown,omitempty"`
+	// Notes count what else is left out, and Odd lists the first hundred odd lines.
+	Notes []string `json:"notes,omitempty"`
+	Odd   []string `json:"odd,omitempty"`
+}
+
+// TrendFileSensor is one sensor's values in a file. Lowest and Highest are among their means.
+type TrendFileSensor struct {
+	Sensor  string   `json:"sensor"`
+	Unit    string   `json:"unit,omitempty"`
+	Figures []string `json:"figures"` // Of mean, min, max and deviation.
+	Values  int      `json:"values"`
+	Lowest  float32  `json:"lowest"`
+	Highest float32  `json:"highest"`
+}

@@ -22,22 +22,26 @@ import (
 )
 
 type options struct {
-	seed           uint64
-	story          string
-	steadyGateways bool
-	ballast        int
-	quiet          time.Duration
-	program, dir   string
-	recheck        string
-	all            bool
-	failOn         string
+	seed         uint64
+	story        string
+	events       bool
+	variant      story.Options
+	ballast      int
+	quiet        time.Duration
+	program, dir string
+	recheck      string
+	all          bool
+	failOn       string
 }
 
 func main() {
 	var o options
 	flag.Uint64Var(&o.seed, "seed", 1, "picks the story, its values and its faults")
-	flag.StringVar(&o.story, "story", "", "one of "+strings.Join(story.Names(), ", ")+"; by default, seeds take all but the last in turn")
-	flag.BoolVar(&o.steadyGateways, "steady-gateways", false, "no gateway is cut off, falls silent, sends out of order or has a skewed clock")
+	flag.StringVar(&o.story, "story", "", "one of "+strings.Join(story.Names(), ", ")+"; by default, seeds take all but the last three in turn")
+	flag.BoolVar(&o.variant.SteadyGateways, "steady-gateways", false, "no gateway is cut off, falls silent, sends out of order or has a skewed clock")
+	flag.BoolVar(&o.variant.Twins, "twins", false, "gateways on line protocol, JSON and Sparkplug at QoS 1 send everything to two edges")
+	flag.BoolVar(&o.variant.Features, "features", false, "also check slow faults, recordings, receivers, a case and headroom, which takes two minutes more")
+	flag.BoolVar(&o.events, "events", false, "also check the event log, which takes up to twelve minutes more")
 	flag.IntVar(&o.ballast, "load", 200, "sensors at 100 Hz on each of the storm's 12 turbines, up to 1024")
 	flag.DurationVar(&o.quiet, "quiet", 20*time.Second, "how long the feeds must be still before the answers count as final")
 	flag.StringVar(&o.program, "windsnap", "", "the `program` to audit; by default, it is built from this checkout")

@@ -27,6 +27,7 @@ type summary struct {
 	Downloads      int            `json:"downloads"`
 	RawSamples     int            `json:"raw_samples"`
 	DerivedSamples int            `json:"derived_samples"`
+	Features       map[string]int `json:"features,omitempty"`
 	Record         string         `json:"record"`
 }
 
@@ -37,7 +38,7 @@ func report(out io.Writer, rec *record.Record, result check.Result, path string,
 	s := summary{
 		Seed: rec.Seed, Story: rec.Story, Findings: len(result.Findings), Stall: rec.Stall.Seconds(), BySort: map[string]int{},
 		Alerts: result.Alerts, Predicted: result.Predicted, TakenMessages: result.TakenMessages, Downloads: result.Downloads,
-		Polls: result.Polls, RawSamples: result.RawSamples, DerivedSamples: result.DerivedSamples, Record: path,
+		Polls: result.Polls, RawSamples: result.RawSamples, DerivedSamples: result.DerivedSamples, Features: result.Features, Record: path,
 	}
 	var headings []string
 	groups := map[string][]check.Finding{}
@@ -92,6 +93,9 @@ func victim(rec *record.Record, f record.Fault) string {
 			return fmt.Sprintf("turbine %d (%s, newest first)", g.Turbine, g.Protocol)
 		}
 		return fmt.Sprintf("turbine %d (%s)", g.Turbine, g.Protocol)
+	}
+	if f.Cores != 0 {
+		return fmt.Sprintf("%s (%v of a core)", strings.Join(f.Machines, " "), f.Cores)
 	}
 	if f.Power {
 		return strings.Join(f.Machines, " ") + " (power cut)"

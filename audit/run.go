@@ -28,11 +28,12 @@ type run struct {
 	record  *record.Record
 	feeds   watch.Feeds
 	library *watch.Library
+	office  *office // Only with story.Features.
 }
 
 // play starts a cluster, plays the seed's story on it, and returns what the clients saw.
 func play(ctx context.Context, o options) (*record.Record, error) {
-	s, err := story.Draw(o.seed, o.story, o.steadyGateways)
+	s, err := story.Draw(o.seed, o.story, o.variant)
 	if err != nil {
 		return nil, err
 	}
@@ -56,11 +57,22 @@ func (r *run) playOn(ctx context.Context, o options) (err error) {
 		return err
 	}
 	r.library = watch.NewLibrary(r.record.Rules)
+	if r.story.Features {
+		if r.office, err = r.openOffice(ctx); err != nil {
+			return err
+		}
+		defer r.office.close()
+	}
 	if err := r.perform(ctx, farm, record.Time(o.quiet)); err != nil {
 		return err
 	}
 	r.record.Downloads = r.library.Downloads
-	return r.crashAndReadAgain(ctx)
+	if o.events {
+		if err := r.readEvents(ctx); err != nil {
+			return err
+		}
+	}
+	return r.crashAndReadAgain(ctx, o)
 }
 
 // perform runs the gateways, people and faults, until the cluster has no more to say.
@@ -97,12 +109,18 @@ func (r *run) perform(ctx context.Context, farm gateway.Farm, quiet record.Time)
 		defer end()
 		rec.Acks = watch.Operate(shift, &r.feeds, machines)
 	})
+	if r.office != nil {
+		people.Go(func() { r.office.work(clients, &r.feeds, r.at(story.Length)) })
+	}
 	var librarian sync.WaitGroup
 	librarian.Go(func() { r.library.Keep(clients, r.hq, &r.feeds) })
 
 	group.Go(func() error {
 		defer stopClients()
 		if err := r.suffer(working); err != nil {
+			return err
+		}
+		if err := r.awaitSettings(working); err != nil {
 			return err
 		}
 		return r.settle(working, quiet)
@@ -117,6 +135,11 @@ func (r *run) perform(ctx context.Context, farm gateway.Farm, quiet record.Time)
 			r.library.Want(alert)
 		}
 	}
+	if r.office != nil {
+		for _, linked := range rec.Features.Linked {
+			r.library.Want(record.Alert{ID: linked.ID, Revision: linked.Revision})
+		}
+	}
 	r.library.Fetch(ctx, r.hq)
 	return nil
 }
@@ -128,7 +151,7 @@ func (r *run) suffer(ctx context.Context) error {
 	faults := make([]record.Fault, len(r.story.Faults))
 	group, ctx := errgroup.WithContext(ctx)
 	for i, planned := range r.story.Faults {
-		f := record.Fault{Type: planned.Type, Machines: planned.Machines, Turbine: planned.Turbine, Component: planned.Component, Power: planned.Power, From: r.at(planned.From)}
+		f := record.Fault{Type: planned.Type, Machines: planned.Machines, Turbine: planned.Turbine, Component: planned.Component, Power: planned.Power, Cores: planned.Cores, From: r.at(planned.From)}
 		if planned.To != 0 {
 			f.To = r.at(planned.To)
 		}
@@ -173,7 +196,7 @@ func (r *run) settle(ctx context.Context, quiet record.Time) error {
 		if len(sightings) > 0 {
 			lastNews = max(healed, sightings[len(sightings)-1].At)
 		}
-		if record.Now()-lastNews >= quiet && allEnded(sightings) && record.Now() > revisionsDue(sightings) {
+		if record.Now()-lastNews >= quiet && allEnded(sightings) && record.Now() > revisionsDue(sightings) && r.linkedHaveEnded(ctx) {
 			break
 		}
 	}
@@ -182,22 +205,29 @@ func (r *run) settle(ctx context.Context, quiet record.Time) error {
 	rec.End = record.Now()
 	var err error
 	rec.Lists, err = lists(ctx, r.cluster.HQ)
-	return err
+	if err != nil || r.office == nil {
+		return err
+	}
+	return r.readFeatures(ctx)
 }
 
 // revisionsDue returns when no partial record can still be waiting out the pause that docs/snapshots.md puts before its next revision.
 func revisionsDue(sightings []record.Sighting) (due record.Time) {
-	const firstPause, toSave = 15 * record.Second, 5 * record.Second
 	isSeen := map[string]bool{}
 	for _, s := range slices.Backward(sightings) {
 		if !record.IsHQ(s.Machine) || isSeen[s.Alert.ID] {
 			continue
 		}
 		if isSeen[s.Alert.ID] = true; s.Alert.State == api.Partial {
-			due = max(due, s.At+firstPause<<min(max(s.Alert.Revision-1, 0), 7)+toSave)
+			due = max(due, s.At+untilRevised(s.Alert.Revision))
 		}
 	}
 	return due
+}
+
+func untilRevised(revision int) record.Time {
+	const firstPause, toSave = 15 * record.Second, 5 * record.Second
+	return firstPause<<min(max(revision-1, 0), 7) + toSave
 }
 
 // allEnded reports whether headquarters now shows every alert as saved, and not provisional.
@@ -215,7 +245,7 @@ func allEnded(sightings []record.Sighting) bool {
 func lists(ctx context.Context, machines []*cluster.Machine) ([]record.List, error) {
 	all := make([]record.List, len(machines))
 	for i, m := range machines {
-		err := persist(ctx, func() (err error) {
+		err := cluster.Persist(ctx, func() (err error) {
 			all[i], err = watch.List(ctx, m)
 			return err
 		})
@@ -228,7 +258,7 @@ func lists(ctx context.Context, machines []*cluster.Machine) ([]record.List, err
 
 // crashAndReadAgain cuts every machine's power, brings back all of headquarters but one machine, and
 // asks for everything again. The farm stays down, so it can't fill in what headquarters lost.
-func (r *run) crashAndReadAgain(ctx context.Context) error {
+func (r *run) crashAndReadAgain(ctx context.Context, o options) error {
 	c := r.cluster
 	lost := int(r.record.Seed % story.HQMachines)
 	survivors := slices.Delete(slices.Clone(c.HQ), lost, lost+1)
@@ -245,12 +275,15 @@ func (r *run) crashAndReadAgain(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	if err := persist(ctx, func() error { return answersReady(ctx, hq) }); err != nil {
+	if err := cluster.Persist(ctx, func() error { return answersReady(ctx, hq) }); err != nil {
 		return err
 	}
 	r.record.AfterCrash, err = lists(ctx, survivors)
 	r.library.FetchAgain(ctx, hq)
-	return err
+	if err != nil || r.office == nil {
+		return err
+	}
+	return r.readCase(ctx, hq, o)
 }
 
 func answersReady(ctx context.Context, hq *client.API) error {

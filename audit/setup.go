@@ -12,7 +12,6 @@ import (
 	"github.com/windsnap/windsnap/audit/cluster"
 	"github.com/windsnap/windsnap/audit/gateway"
 	"github.com/windsnap/windsnap/audit/record"
-	"github.com/windsnap/windsnap/audit/story"
 	"github.com/windsnap/windsnap/client"
 )
 
@@ -30,15 +29,13 @@ func (r *run) setUp(ctx context.Context, ballast int) (gateway.Farm, error) {
 	if err != nil {
 		return farm, err
 	}
-	token, err := r.hq.AddToken(ctx, api.Token{Name: "audit", Role: "gateway", Farm: 1})
-	if err != nil {
-		return farm, fmt.Errorf("add the gateways' token: %w", err)
+	if err := r.addTokens(ctx, &farm); err != nil {
+		return farm, fmt.Errorf("add the gateways' tokens: %w", err)
 	}
-	farm.Token = token.Secret
 	if err := r.importCatalogue(ctx, ballast, farm.Controllers); err != nil {
 		return farm, fmt.Errorf("import the catalogue: %w", err)
 	}
-	for _, rule := range story.Rules() {
+	for _, rule := range r.story.Rules() {
 		rule.Added = record.Now()
 		added, err := r.hq.AddRule(ctx, api.RuleRequest{Name: rule.Name, Text: rule.Text, Confirm: true})
 		if err != nil {
@@ -47,11 +44,26 @@ func (r *run) setUp(ctx context.Context, ballast int) (gateway.Farm, error) {
 		rule.ID = added.ID
 		r.record.Rules = append(r.record.Rules, rule)
 	}
-	return farm, persist(ctx, func() error { return r.edgesAreConfigured(ctx) })
+	return farm, cluster.Persist(ctx, func() error { return r.edgesAreConfigured(ctx) })
+}
+
+func (r *run) addTokens(ctx context.Context, farm *gateway.Farm) error {
+	token, err := r.hq.AddToken(ctx, api.Token{Name: "audit", Role: "gateway", Farm: 1})
+	farm.Token = token.Secret
+	if err != nil || !r.story.Twins {
+		return err
+	}
+	token, err = r.hq.AddToken(ctx, api.Token{Name: "twins", Role: "gateway", Farm: 1})
+	if err != nil {
+		return err
+	}
+	farm.TwinToken = token.Secret
+	_, err = r.hq.ChangeGateway(ctx, api.GatewayRecord{Farm: 1, Name: token.Name, Twin: api.TwinYes})
+	return err
 }
 
 func (r *run) importCatalogue(ctx context.Context, ballast int, controllers map[int]string) error {
-	_, err := r.hq.ImportCatalog(ctx, api.CatalogImport{Sensors: story.SensorSheet(ballast), Layout: r.story.LayoutSheet(controllers)})
+	_, err := r.hq.ImportCatalog(ctx, api.CatalogImport{Sensors: r.story.SensorSheet(ballast), Layout: r.story.LayoutSheet(controllers)})
 	if err != nil {
 		return err
 	}
@@ -81,14 +93,4 @@ func (r *run) edgesAreConfigured(ctx context.Context) error {
 		}
 	}
 	return nil
-}
-
-// persist repeats a step until it works, for up to a minute.
-func persist(ctx context.Context, step func() error) error {
-	deadline := record.Now() + 60*record.Second
-	err := step()
-	for err != nil && record.Now() < deadline && record.Sleep(ctx, 2*record.Tick) {
-		err = step()
-	}
-	return err
 }

@@ -105,6 +105,7 @@ Release 0.1.0 kept samples in memory, and never judged a span twice. These say w
 | [exports](exports.md) | How can an export be checked, whatever its format? |
 | [joining](joining.md) | How do machines join, renew and get revoked? |
 | [farm-settings](farm-settings.md) | How are settings changed, and logs fetched, with no shell on an edge? |
+| [trend-import](trend-import.md) | Which faults of an old SCADA file refuse it, and where does the page read one? |
 | [trends](trends.md) | How are ten-minute values kept exact, cheaply, for two years? |
 | [event-log](event-log.md) | How does each change of a code reach headquarters, and how is a year of them searched? |
 | [search-by-subject](search-by-subject.md) | How are alerts found by verdict, code, component and words, with no cost to a storm? |
@@ -128,12 +129,14 @@ Release 0.1.0 kept samples in memory, and never judged a span twice. These say w
 | [measurements](measurements.md) | Which runs are behind the figures of 0.2.0 and 0.3.0, and which gave none? |
 | [baseline](baseline.md) | What are the figures compared with? |
 | [scale](scale.md), [fleet](fleet.md) | What happened on a fleet of real machines? |
+| [where-the-time-goes](where-the-time-goes.md) | How far is each phase of the full fleet from its limit, and why are the last ones last? |
 | [takeover](takeover.md) | Why were alerts late after an edge came back? |
 | [power-cuts](power-cuts.md) | What did real power cuts and partitions of a whole farm do? |
 | [leads-direct](leads-direct.md), [leads-imports](leads-imports.md), [leads-records](leads-records.md) | What became of the leads that 0.5.0 left? |
-| [reading](independent-0.6.0-reading.md), [imports](independent-0.6.0-imports.md), [gateways](independent-0.6.0-gateways.md), [Sparkplug](independent-0.6.0-sparkplug.md), [speed](independent-0.6.0-speed.md), [slow faults](independent-0.6.0-slow-faults.md) | What did independent tests of the new mechanisms find? |
+| [reading](independent-0.6.0-reading.md), [imports](independent-0.6.0-imports.md), [gateways](independent-0.6.0-gateways.md), [Sparkplug](independent-0.6.0-sparkplug.md), [speed](independent-0.6.0-speed.md), [slow faults](independent-0.6.0-slow-faults.md), [evidence](independent-0.6.0-evidence.md), [the release](independent-0.6.0-release.md), [history](independent-0.6.0-history.md) | What did independent tests of the new mechanisms find? |
 | [quick-tier](quick-tier.md) | Which tests run in five minutes, and how are seeds' answers compared? |
 | [checks-of-0.6.0](checks-of-0.6.0.md) | What did the scripts, the seeds and CI show after these fixes? |
+| [sweep-of-0.6.0](sweep-of-0.6.0.md) | Which of 3,000 new seeds fail on the release, and why? |
 | [failure-tail](failure-tail.md) | Why did some pictures take 20 s after an edge failed? |
 | [recovery-baseline](recovery-baseline.md) | How did 0.5.0 fare when starved, slow or far behind? |
 | [bugs](bugs/README.md) | Who found each bug, what caused it, and how was it mended? |
@@ -141,6 +144,7 @@ Release 0.1.0 kept samples in memory, and never judged a span twice. These say w
 | [release-0.3.0](release-0.3.0.md) | What did that release change, in full? |
 | [release-0.4.0](release-0.4.0.md) | And that one? |
 | [release-0.5.0](release-0.5.0.md) | What did the last checks of 0.5.0 on real processes show? |
+| [release-0.6.0](release-0.6.0.md) | Which runs are behind the figures of 0.6.0? |
 | [costs-of-0.5.0](costs-of-0.5.0.md) | What the fixes since 0.4.0 cost |
 | [mixed-releases](mixed-releases.md), [upgrading-a-fleet](upgrading-a-fleet.md) | How do two releases work side by side, and does a fleet upgrade under load with no loss? |
 | [upgrades-over-the-link](upgrades-over-the-link.md) | How does an unattended edge take a new program, and go back from a bad one? |

@@ -306,3 +306,70 @@ Judged by reading, by somebody who wrote none of them. All stay, and none lets a
 | Trends' `step` of `7m` or `50m` | Follows the manual, which now rounds those up. `TestTrendsTakeEpochTimesAndAnyStep` wants the exact step, and four other refusals take their place |
 | `snapshot download -o x.csv` | That is now a table, so the refusal is tested with `.parquet`. The table is tested through the API, but no test of the command asks for one |
 | The pages' selectors | As strict. They follow new labels, and a dotted line. Alerts' ids have one length, so a link's prefix names one alert |
+
+## A forged miss
+
+**As strict,** judged by somebody who didn't write it. `forgery.miss` now also takes out the linked snapshots of the alert that it hides. That changes a forgery, and not the checker.
+Its two planted faults still need promise 8's "was missed", which no linked snapshot can bring. Without the line, only the excused miss fails, and rightly: its forged run has a snapshot of an alert that was never raised, with samples of a dead turbine.
+No planted fault tests that a linked snapshot's alert is listed, before or after.
+
+## Samples that lay unread
+
+**Looser,** and then made stricter by somebody who didn't write it. `unprovedBacklog` took a periodic sample's sending for its arrival, so it faulted a true `not_dated` of a starved farm ([late-not-dated](bugs/late-not-dated.md)).
+If a sample was sent in time and acknowledged over 10 s after its stamp, it now takes the first arrival in the farm's logs, provided that is no later than the acknowledgement. A late acknowledgement alone excuses nothing: `TestChecksTakeASampleForABacklogOnlyIfTheFarmReadItLate`.
+
+**Verdict.** To go by the reading is right, but one false `not_dated` could pass. A sample counted from its sending, so it excused a record that was saved while it still lay unread, when the farm could have no doubt of it.
+It now counts only once it was read: `TestChecksAllowNoDoubtOfASampleThatIsStillUnread`. That holds for any backlog, so there the check is stricter than it ever was.
+What is left is that the arrival is the word of the farm's own logs. A farm that stamped it too late would pass, but only where its acknowledgement was over 10 s late too.
+
+## A revision behind a left-over doubt
+
+**It gives more time,** and is [judged below](#before-the-release-of-060). A story ended without a look at complete records' samples, and its last audit then wanted at once a revision that the manual lets wait ([seed-91001664](bugs/seed-91001664.md)).
+Earlier audits now download such a record too, if a field sample of its window has come since it was saved, until 75 s after its farm's last fault. The last audit is as it was, and still fails that seed without the farm's fix.
+
+## Input that only a hidden edge had
+
+**Looser,** and [judged below](#before-the-release-of-060). In seed 91001700 a gateway sent some samples to a muted edge, and forgot them in a blackout. The farm alerted on time without them. When that edge came back, they moved the alert by 0.1 s, and the check wanted the new one 4 s before.
+Such an alert is now due 3 s after that edge's return. The samples must be in its look-back, kept and never acknowledged, and the alert whose place it takes must have been shown in time: `TestChecksWaitForAHiddenEdgeOnlyIfItAloneHadInput`.
+
+## Change a limit, and when a rule was watching
+
+Judged by somebody who wrote none of them. All stay.
+
+| Check | Verdict |
+|---|---|
+| `relimit_test.go`: `clear below 95` now moves | As strict. It follows the manual, and still wants the whole text, with the gate's 95 left alone |
+| `versions.test.js`: a message's 95 now moves | As strict. It still wants every rule's exact text, with the gate, `for 95s` and the unticked rule as they were |
+| `TestACaseSaysWhenItsRuleWasWatching` | Stricter. The old input can't tell a silent turbine from trends that are on their way. Both "not watching" spans are still wanted, now beside a peer's row. It fails if every hole counts as arrived, and if none does. It passed if an imported row counted, so it now has one |
+
+## Before the release of 0.6.0
+
+Judged by somebody who wrote none of them. Each tightening has a planted fault, and has had no second reader.
+
+| The audit's check | Verdict |
+|---|---|
+| `farm_down` until the first acknowledgement | Was **too wide.** A farm that acknowledged nothing could call itself down for ever, though edges that hear each other are listening. It now has 10 s at most |
+| A Sparkplug switch before an unsent change | Was **too wide.** It asked for no birth, so any span that ended at a change passed. The record now has the births, and one must lie between the change and its acknowledgement. The span's start is still not bounded |
+| A cut-off gateway is heard until its last answer | Stays. A client knows no more of an arrival, and a silent source's were judged so already. It bears on `missed-silence` too: a request that is answered late in the cut leaves that silence unjudged |
+| `twin-switch` | **Looser,** for a known issue. It now needs both bridges lost, and a record that lists the gate as unknown. Such an episode is not judged at all. Its planted miss had gone with that narrowing, and is back |
+| Crawls, in `unread`, open reasons and delays | As strict for the earlier faults. A twin's alerts get as long as any field gateway's, though the manual promises more |
+
+| Other checks | Verdict |
+|---|---|
+| `frozen_edge.txt` | As strict. An edge must now keep asking. An answer to a question from before the freeze still proves nothing |
+| `mayAwaitALeftOverDoubt` | Stays. It can only make a story wait, and the last audit wants the same. A revision that is needlessly late passes in those 75 s, as it does for a partial record |
+| `strandedUntil` | Was **too wide.** It took an edge that was dead when the sample was sent. It still doesn't know which edge the sample went to |
+| `hadForerunner` | Was **too wide.** A farm could withdraw the forerunner early, and show nothing until the edge's return. The new alert is now also due 3 s after that withdrawal |
+| The 413 in place of `TestTextPastTheLimitIsRefused` | As strict for gzip, and at the real limit. The old one also had plain text, whose limit of 50 MB had no test. It has one now |
+| `TestATwinStaysWithItsMessage` | Stricter. It has the same 72 stories and answers, and dates them as the farm does |
+| The scenarios' checker on all cores | As strict, by reading. A group's runs stay in order on one goroutine. Markers are checked before their channels are dropped, and no later check reads what a picture loses. A silence is judged on ticks, so the last sample of each gives the same answer |
+| `checkNumbering`, of a group that is wholly awaited | Stays. One open line must have all its sensors and its whole window, so the record has no numbers to speak of |
+| Stored answers: `link_up`, and a wait for `/events` | Stay. The first is no stored fact, and the second must still give the same answer |
+| `TestWhatABegunMessageLacksWaitsForNoOtherOfItsClass` | As strict. Its first case wanted any lost part to go first, which was itself the fault. It now wants that of a message promoted in flight, and `TestALossPromotesNoMessage` the reverse |
+| `memory_test.go`, `leftover_test.go`, `owed_test.go` | Stricter |
+
+| Filing | Verdict |
+|---|---|
+| [twin-old-copy](bugs/twin-old-copy.md), as late | **A wrong answer.** A short silence raises no alert at all |
+| [rounded-overtaken](bugs/rounded-overtaken.md), as a needless revision | **A wrong answer.** An alert is confirmed with no `without`, and then withdrawn |
+| [seed-62004019](bugs/seed-62004019.md), as a limit | Stays. Its test now also shows that both histories have the same stamps, values and arrivals |

@@ -102,3 +102,23 @@ On a fresh clone and 32 cores, three steps failed.
 | races | Go's build cache was trimmed under it | It passed when run again |
 
 Seeds 74600319 and 6000827 left `once_failed.txt` for the known issues, as [starved-step](bugs/starved-step.md) and [feed-after-blackout](bugs/feed-after-blackout.md). Each is late in some orders only, and a change to the engine can bring such an order to any listed seed.
+
+## The release's checks
+
+They ran side by side on one 32-core machine, at a load of 30 to 195. So the audit judged answers, and only counted late alerts.
+
+| Check | Commit | Result |
+|---|---|---|
+| Seeds 91,000,000 to 91,001,999 | cbaa4004 | 1,991 pass. Four wrong answers were then mended. Four were late only, and one sent samples [again](bugs/seed-74000408.md) |
+| [Seeds 92,000,000 to 92,002,999](sweep-of-0.6.0.md) | 9756b477 | **2,988 pass.** Ten are late only, and two have a wrong reason or mark |
+| The scripts of 0.5.0's open bugs | 9756b477 | 43 of 43 right |
+| Those of 0.1.0's faults | 9756b477 | 12 of 12 |
+| The light scripts of 0.2.0 to 0.4.0 | 9756b477 | 293 of 294. Four of those set `hold_mb`, which `up` now writes too, so they ran with its line taken out. The last one waits for a machine to be ready beside 0.3.0, which is refused |
+| The audit: twelve stories on every protocol, seeds 9,200,001 to 9,200,012, four with crawling or starved machines and six with twins | 0c5a7ce5 | 75,553 alerts, none missed or false, and nothing lost. **Five records of one run have [a wrong reason](bugs/reader-away.md). 590 alerts were late,** 500 of them in one `crawl` |
+| The heavy scripts of 0.2.0 to 0.4.0, afterwards, on 7 or 8 cores each | 0c5a7ce5 | 17 of 17 |
+| The README's two commands, from a fresh clone with nothing compiled, on two cores beside those scripts | cf9d078a | The demo was complete and right after 3 min 57 s. The tests passed in 7 min 26 s more |
+| `.ci/run` on a fresh clone | dbd35756 | Passed in 968 s. Only documents and the index of known bugs have changed since |
+
+After 9756b477 the engine changed once, to read [a dead gateway's last batches](bugs/chaos-last-batches.md). The seeds' recorded answers were not compared.
+
+`.ci/run` on bdc322ff failed three steps. `chaos` showed that bug. A [blunt change to the link's queue](failure-tail.md) had put snapshots by hand ahead of an alert. Seed 71710001 was 0.36 s late, as it is in about one order of 15, and stays listed.

@@ -1,4 +1,4 @@
-# The figures of releases 0.1.0 to 0.3.0
+# The figures of releases 0.1.0 to 0.5.0
 
 **Time to picture** runs from the end of an alert's window until a client of headquarters sees it complete. The **floor** is what the link allows for the bytes that were sent:
 their time at the line rate, less the 30 s in which they can already go, plus the one-way delay of 0.3 s.
@@ -11,7 +11,7 @@ A farm is 90 turbines, 1.79 M samples/s, 10 edges of 2 threads and 500 rules, be
 Each figure in a cell is one run, and **bold** marks where the newest release in its table misses a goal. Most goals are missed.
 
 The machines are AMD EPYC virtual machines of 32 cores. Each scenario had all its processes under `taskset`.
-[journal/measurements.md](measurements.md) has each run's seed and cores, and the runs that gave no figures.
+The last section has those of 0.4.0 and 0.5.0. For the others, [journal/measurements.md](measurements.md) has each run's seed and cores, and the runs that gave no figures.
 
 ## Release 0.3.0
 
@@ -240,3 +240,75 @@ These are of release 0.1.0, on a 32-core machine that was busy with other work.
 | | Peak memory of an edge, MiB | 1,024 | 695, 689, 707 |
 | `field influx` | M samples a CPU-second | 2 | **0.66, 0.66, 0.67** |
 | | Peak memory of an edge, MiB | | 299, 319, 313 |
+
+## Releases 0.4.0 and 0.5.0
+
+The goals are those of the time. The seeds and commands are in [costs-of-0.5.0](costs-of-0.5.0.md) and [release-0.4.0](release-0.4.0.md#figures), whose commit was dde7fac1.
+
+Release 0.5.0 ran these side by side at commit 00b7688f, on 7 to 15 cores each.
+Its host was short of processors in the second round: in about 7 minutes each, its cores together waited 7, 2,723 and 26 s for the host's. No checked run had a violation.
+
+| Scenario | Figure | Goal | Measured |
+|---|---|---|---|
+| `single` | Time to picture, p99, s | 0.45 | 0.44, **0.64**, 0.42 |
+| | Alert at the farm, p99, ms | 25 | 20, **170**, 18 |
+| | Edges' cores | 0.6 | **1.25, 1.64, 1.23** |
+| | Bytes written for each copy of a sample | 4 | 3.9, 3.9, 3.9 |
+| `peak-failure`, unchecked | Lone pictures, p99, s | 1 | **1.38, 14.07, 1.14** |
+| | Lone pictures, max, s | 2 | **2.004, 14.57**, 1.99 |
+| | Alert at HQ, max, s | 1.3 | 1.21, **1.52**, 1.24 |
+| | The whole farm's picture, s | | 295, 336, 293 |
+| `site`, stopped unchecked at its story's end | Edges' cores | 2 | **3.95, 4.63, 3.86** |
+| | Peak memory of an edge, MiB | 500 | **716, 759, 696** |
+
+### Many alerts, rules or farms
+
+These are of release 0.4.0. `alert-rate` and `rules` ran beside other scenarios on such a machine, with no violation. `wide` ran once, alone on 32 cores.
+
+| Scenario | Figure | Goal | Measured |
+|---|---|---|---|
+| `alert-rate`, on 11 cores | Time to picture, p99, s | 0.55 | 0.49, 0.51, 0.49 |
+| | Time to picture, max, s | | 1.00, 0.72, 0.83 |
+| `rules`, on 10 cores | Edges' cores | 1.2 | **2.1, 2.1, 2.1** |
+| | Peak memory of an edge, MiB | 600 | **845, 880, 813** |
+| | Adding the rules, s | 15 | **46, 39, 41** |
+| | Time to picture, p99, s | | 0.44, 0.47, 0.43 |
+| `wide`, unchecked | Time to picture, s | 6.5 | **7.8** |
+
+When three copies of 0.4.0's `peak-failure` ran at once on a second such machine, on 7 cores each, they had **2,943, 1,227 and 823** violations, all of lateness. Alerts took up to **2.64** s to HQ.
+Those looked at were of its storm, which all three copies had in the same second. The cause is not diagnosed.
+
+### On a busy machine
+
+Release 0.4.0 ran these once each, on 8 or 9 cores of a machine whose 32 were all in use (load average 47 to 117). So they show what a farm does when it is short of processor time.
+
+| Scenario | Figures, with goals in brackets | Violations |
+|---|---|---|
+| `low-orbit` | Lone pictures' p99 0.28 s (0.3). Payload **64%** of the line rate (85%) | 0 |
+| `two-links` | Lone pictures' p99 0.46 s (0.6) | 0 |
+| `three-edges` | Lone pictures' p99 **3.4** s (1.2). The survivors used 66% of their cores (70%) | **5** of lateness |
+| `flood` | Lone pictures' p99 **82** s (1). Slowest at HQ: a lone alert **9.2** s, the storm's **7.5** s (1.3) | **63,623** of lateness |
+| `dips` | Slowest picture **19.1** s (2 over its floor) | Unchecked |
+
+`blackout` and `slow-marker` were stopped there before they gave any times, and `wide`'s six farms never caught up.
+
+It ran these once each, side by side on 6 to 19 cores, on a machine whose host was short of processors: its cores together waited 2,835 s in 8 minutes. Only `wide` has also run on a quiet one.
+
+| Scenario | Figures, with goals in brackets | Violations |
+|---|---|---|
+| `busy` | Lone pictures' p99 **48** s (0.45). The whole farm 280 s. Alerts took up to 74 s at the farm | **1,023** of lateness |
+| `whole-farm` | Slowest picture **239** s (137). Alerts took up to 28 s at the farm | **5,012** of lateness |
+| `wide-faults` | Picture 95 s, with a link down for 90 s | 0 |
+| `wide` | **Not complete** 90 s after its window (6.5). The run then ended with no figures, for a reason that was not recorded | Unchecked |
+
+### Against stock parts
+
+The [stock parts](../experiments/baseline/README.md) send the same samples over the same link, as slices of Parquet with zstd over TCP, tuned for each scenario.
+They have no rules, second copy or checks, and their failures are only modelled. In each row, both ran on one machine with the same seeds: the second machine for `peak-failure`.
+
+| Time to picture | windsnap 0.4.0, s | Stock parts, s | Their median over ours |
+|---|---|---|---:|
+| `single`, p99 | 0.45, 0.44, 0.44 | 0.46, 0.55, 0.62 | 1.2 |
+| `storm`, max | 0.92, 0.98, 0.90 | 0.53, 0.49, 0.77 | 0.6 |
+| `peak-failure`, lone pictures' p99 | 1.87, 1.78, 1.16 | 1.81, 1.59, 1.97 | 1.0 |
+| `peak-failure`, the whole farm | 312, 315, 309 | 383, 389, 377 | 1.2 |

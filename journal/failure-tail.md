@@ -141,4 +141,81 @@ Other stories had one run each, unchecked and with disks in memory unless said:
 | `dips`, 30 turbines | Storms' pictures within 1.0 s, and lone ones 1.4 s. Storms' alerts had a p99 of 0.53 s, and took up to 5.4 s |
 | Small `site-failure`, checked, on a crowded computer | Every answer was right. Five alerts were late, by up to 7 s, and were not traced |
 
-The next step would be for a copy to say that its primary had it on time, so that a takeover lists nothing.
+## The third pass, at full size
+
+### Method
+
+Every run had 90 turbines and ten edges, on 16 cores of an Intel Xeon virtual machine whose other 16 were very busy. Log lines gave each pull, late span, repair and stored piece, the link's queues four times a second, and each long hold of the uplink's lock or the ledger's.
+The short story is 99 s of seed 8802: the storm, and then an edge is cut off, the leader frozen, an edge killed and the leader cut off. It has 200 lone pictures, so its p99 is the third slowest, and the count of slow ones says more.
+Each cell is one unchecked run, with disks in memory except in the first row.
+
+| Each row adds | p99, s | Over 1.5 s | With `--twin`: p99 | Over 1.5 s |
+|---|--:|--:|--:|--:|
+| Nothing | 4.3 | 24 | | |
+| Outdated alerts queue by the span that they owe. **Replaced below** | 2.4 | 9 | 30.2, and 20.2 on disk | 106, 96 |
+| They share their debts. Lone pulls pass a storm's, at holders and at the limit of pulls. A storm's late causes wait with its others. Retries outlast a cut's revision | 3.8 | 19 | 4.5 | 69 |
+| Checks and slow holders take none of the link's room. A twin's samples stay off the heap | | | 2.9 | 10 |
+| The deputy stands in only for a silent leader. Repairs go before reviews | | | 2.5 | 8 |
+| Shorter rests after a look at the cuts, and a cheaper look | 2.8 | 4 | | |
+
+Changes within a row were not run apart. These counts are each one change's own: a look at the outdated alerts took up to 1.0 s, and then 28 ms. The deputy stood in 39 times, and then twice, for the two real failures.
+
+### The whole story
+
+These are single runs with `--until-lone`, in seconds, for lone pictures without `held`. The engine from before was not run so on this machine. On another, with 13 cores, its p99 was 130 s, and with twins its pictures had not all come 150 s after the story.
+
+| Seed | Twins | Disks | Build | Median | p99 | Slowest | Checked |
+|---|---|---|---|--:|--:|--:|---|
+| 8803 | No | In memory | The last row above | 0.58 | 1.48 | 3.7 | No |
+| 8803 | Yes | In memory | With lost packets first | 0.57 | 1.72 | 3.8 | No |
+| 8804 | No | Real | The same | 0.57 | 2.78 | 3.6 | Yes: 16 alerts were late |
+| 8805 | Yes | Real | With last pieces that keep their class, and no added log lines | 0.61 | 2.84 | 4.8 | Yes: none was late |
+
+On seed 8804, just seven pictures took over 1.5 s, and the seventh is the p99. All were of the one rule whose picture has a switch, as were the five slowest of the first run. The last two changes' own gains are not known.
+Twelve of its late alerts took 4.7 to 5.4 s, as they do behind a held gateway. Four took 1.1 to 1.5 s. None was traced.
+
+Neither check found a wrong or lost sample. Each also said that about 6,000 unfinished records of the storm did not name their numbering. That was the check's fault: it held them against a later download.
+In all 200 that were looked into, the record still awaited the whole group. The check now allows for just that, and has not been run at this size since.
+
+### Causes
+
+**The wrong guess** was that the tail was in the takeover, or in looks at clocks. One run that collapsed had only 17 reports of doubts. It was in the uplink: **lone pictures alone take about four fifths of this link.**
+So a second in which it is idle, or carries something less urgent, takes four to make up, and the next fault comes first. That was the collapse with twins, whose edges have less time to spare.
+
+| Cause | Change |
+|---|---|
+| A late switch outdates all 6,030 alerts of the storm. Each answer from HQ had the leader look at them all, and each walked the farm's groups, under the session's lock | Alerts with like parts share one debt (`uplink/updated.go`). The first try, queues by span, ended the looks and left the walks |
+| A lone picture's vibration is a large pull. It queued at its holder behind hundreds of the storm's, was refused after 3 s, and queued again, for up to 25 s | It is due from its window's start (`needsOf`), and has its own limit of pulls |
+| Pulls under way counted as a second of the link, though they were checks, or stuck at one edge. The link was idle for seconds | A check counts as its envelope. A lone picture ignores pulls that are over 1 s old |
+| A few turbines' late causes of the storm counted as light, and went before everything | They rank as their rule's other causes do |
+| A revised cut has new jobs, which knew of no retry. So 0.1 s became 0.5 | A pass notes the first retry, and a failure wakes the new job |
+| The rest after a look at the cuts was four times its length, which was mostly a wait for a processor. Late spans went unseen for 2.5 s | It is at most 0.2 ms a job |
+| A busy leader's briefings were late. The deputy's copies once halved the rate of its connection for 3 s | The deputy also needs 0.1 s of silence on the mesh |
+| On a returned edge, a switch's repair took 6 s among catch-ups | Repairs, carries and reads of strays have a look's head start |
+| A bulk piece that lost a packet could not be promoted, and waited 7 s behind others' causes | A promotion reaches messages in flight too (`satlink/promote.go`). The runs here had a blunter form, in which whatever was lost went first in its class. On a faded link that put snapshots by hand ahead of an alert's |
+| Twenty windows' ends filled the link for 2 s, so causes counted as held up. The last pieces then went as bulk, and took 1.2 to 1.8 s | On a link of 2 Mbps or more, a lone picture that has kept up keeps its class for its last piece |
+
+A reader found a stall in the shared debts. They are widened by up to 0.4 s, so one can hold the edge of another cut's late span. If that cut ended first and was over an hour old, its answer was forgotten, and the storm's revisions waited for a new connection.
+What is forgotten is now written off: `TestAStormOwesNothingOfANeighbourThatHasBeenForgotten`.
+
+### Where the rest goes
+
+**The goal of 0.8 s is still missed.** The median is 0.57 s, and 7 to 13% of pictures take over 0.8. These are traced pictures, from the window's end:
+
+| Picture | Takes | Where |
+|---|---|---|
+| Its line gateway waits for a failed primary or standby | 1.0 to 1.4 s | Up to 0.55 s until the edge is dropped, 0.15 to 0.3 s for the gateway's next message, 0.1 to 0.3 s for the feed and the pull, and 0.33 s to cross and be stored |
+| The same, on an edge that has also just become leader | 1.6 to 1.9 s | Its feeds start 0.4 s later, and each read of all the logs takes 0.1 to 0.3 s |
+| It has a switch, whose lane moves | 2.7 to 3.8 s | The takeover is listed as late in two or three reports, and each needs a carry: 1.1 to 1.7 s until the switch's piece goes. A later listing outdates that, so its answer is awaited (0.6 to 0.9 s), it is checked (0.65 s), and the word crosses (0.35 s) |
+| Its gateway was held, and is catching up as it ends | Up to 3.6 s | A backlog of 5 s comes in ten messages, while the clock is in doubt |
+
+The first row is the floor of this design: a drop and a crossing take 0.88 s. To get under it, a gateway must be answered without the failed edge, and before that is dropped.
+
+| Not built | Why |
+|---|---|
+| A copy says that its primary had it on time | It would spare the strays, and not the entries that waited for the drop. Those are listed too, and outdate a switch just the same |
+| A piece on its way counts as checked, if a later edition has its digest | It would save the third row 1.3 s. But a check also renews HQ's notes, so it bears on answers |
+| A quicker Welcome | HQ took 0.6 to 1.2 s over it, and a new leader sends only ends meanwhile |
+| A cheaper `outdateUnfinished` | With the storm outdated, it holds each edge's ledger for 50 to 260 ms a report |
+
+A run with `--until-lone` is silent for about 100 s after its last picture, while it asks for 200 of the storm's. That is probably why earlier runs gave no times.

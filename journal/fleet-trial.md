@@ -30,9 +30,9 @@ Three farms at 4 Mbps and 600 ms, with an alert each 1.1 s on each, and a change
 | Each edge killed in turn | 267 | 0.32 s | 0.36 s | 1.46 s |
 | The upgrade | 1,287 | 0.33 s | 1.09 s | 1.89 s, on all farms at once |
 
-So this run doesn't show that no picture is later than in a failover, and its noise is larger than the difference. The simulation holds the same restarts to a killed edge's limits, for settings.
+So this run doesn't show that no picture is later than in a failover, and its noise is larger than the difference. The simulation holds the same restarts to a killed edge's limits, for settings. [More runs](upgrading-a-fleet.md#pictures-against-a-failover) followed.
 
 ## Left
 
 - An edge that judges nothing keeps its turbines for all of its five minutes.
-- No code asks `Store.Formats` yet, and no test would notice a later release that forgot to. 0.6.0's own formats need not wait, since it is installed at the site.
+- No code asks `Store.Formats` yet, since 0.6.0 is installed at the site. [A test](upgrading-a-fleet.md#formats-that-wait) now notices a later release that forgets to.

@@ -1,5 +1,7 @@
 # The fleet on separate machines
 
+Release 0.6.0's runs of the whole fleet are in [where-the-time-goes](where-the-time-goes.md).
+
 ## The question
 
 On one machine of 32 cores, `fleet` with 14 full farms (commit 42d2542b, seed 40101) saved every sample rightly, but four alerts were late, by up to 11 s, while the load average was over 250.

@@ -29,7 +29,7 @@ Counts read rows, since a code needs its rule. They stop at 20,000 by default, a
 | Short lists sift first; none is opened for fewer candidates than it has lists; a code narrows a word's lists. Three runs | 2.8 to 3.0 ms | 42 to 48 ms | 176 to 221 ms |
 
 The three changes were not timed apart, and the load fell meanwhile. Sifting had been 45% of the profile.
-The goal is a p99 of 100 ms among 22 million, and that was not run. Searches with few answers cost in proportion to the archive, so it may well be missed.
+The goal is a p99 of 100 ms among 22 million. Searches with few answers cost in proportion to the archive, and [a later trial](independent-0.6.0-evidence.md#search-in-22-million-alerts) missed it.
 
 ## Steps of trends
 

@@ -55,9 +55,18 @@ The first seeds with rounded times counted a few samples twice, in 2 of 8. The l
 
 `keep/repeats.go` stays apart: it remembers batches that were given up, to copy them again, and a twin's copy must never wait for those.
 
+## Sparkplug switches
+
+Either connection's end made them unknown ([twin-switch](bugs/twin-switch.md)).
+
+| Option | Verdict |
+|---|---|
+| The edge that loses one looks for the other, and logs no doubt | Not built. The answer would depend on what it can see at that moment, and a dead edge's doubts come from elsewhere |
+| Each leg is a source or gateway, and so a witness | Not built, for the reason above: only one copy's signs of life are logged |
+| **Births and doubts name their leg, and a leg that stands outweighs the other's doubts** | Chosen (`lastvalue/legs.go`). The name lies in the bits that samples use, so no format changes |
+
 ## Not done
 
-- The two connections share one origin for report-on-change values. So the loss of the one that was born last makes a Sparkplug node's switches unknown until its next birth.
 - A new primary remembers nothing, so a few repeats are logged at each failover.
 - Twins were not run against short timeouts, and `doctor` recommends neither.
 - The seeds draw twins that cut their messages otherwise, lag and part. Only a unit test has twins that disagree.

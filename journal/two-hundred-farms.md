@@ -12,7 +12,7 @@ The question was what gives way first at 200 farms and 6,000 turbines. All runs 
 | Generators and links | 80 | 2.9 | 7.0 |
 | Headquarters (HQ) | 3 | 0.5 with adding the rules, and 0.15 afterwards | 0.3 |
 
-The disk had 5.5 GB, of which 3.7 are the logs' reserves. So the full size needs about 43 cores, 85 GB and 28 GB of disk, and **it has not been run**.
+The disk had 5.5 GB, of which 3.7 are the logs' reserves. So the full size needs about 43 cores, 85 GB and 28 GB of disk, and it was [run later](#the-full-size-on-several-machines).
 Nor did that run end: at a load of 300, the gateways of one farm of three edges kept leaving them, many in mid-handshake, and had not caught up after three minutes. Whether a quiet machine shows that is not known.
 
 Smaller fleets ran to their end on three cores, and every alert was complete:
@@ -52,3 +52,39 @@ Sending only a configuration's changes was not built. A farm still gets all of i
 
 The benchmark never asks for `unjudged` alerts. Those had no list, so that search read every row. They have one now.
 A scheduled backup passes over the whole index, which had not ended after 150 s. It no longer copies or encodes each key, and was not timed again at this size.
+
+## The full size, on several machines
+
+**The question.** With all 200 farms and 6,000 turbines as real processes, and processors to spare, what gives way when 100 links return at once and a machine of HQ dies? Do the two unexplained delays above come back?
+
+**The answer.** Headquarters held in both runs. What gave way was a farm of three edges on a host that was short of processors.
+
+Each farm had its edges, generator and link on one host of 6 cores, with a dozen other farms. HQ's three machines had 4 cores each. Both runs were checked, and times are in seconds.
+
+| | Goal | Seed 69201, commit 20daefff, 15 hosts | Seed 69202, commit bdc322ff, 18 hosts |
+|---|---|---|---|
+| Alerts; complete | | 12,855; **12,648** | 12,916; all |
+| Violations | 0 | **1,243**, all on one host | 0, in 64 M samples |
+| Lone pictures' p99 on farms that stayed | 1 | **1.63**, and 0.48 on the other 14 hosts | 0.53 |
+| From the return to a farm's last alert at HQ: half of the farms; 90%; the last | | 2.0; 3.0; 3.4 on those | 2.0; 2.8; 3.4 |
+| To its last record | 30 over its link's floor | 8.7; 18; **36** on those, and **not by the end** on that host | 13; 20; 23, which is 22 over |
+| Cores of the edges; of HQ | | 25; 1.2 | 26; 1.2 |
+| Peak MiB of an edge; at HQ | | 1,554; 458 | 274; 536 |
+
+**The return is bound by HQ's processors.** Its leader was 86 to 90% busy for 16 s, a fifth of it in the network's tunnel, while the slowest farms' links were under 15% busy. Decoding pieces was 24% of its profile, and no other work was as much.
+One farm in the first run took 36 s. Its host was 80% busy, and its edges twice gave up their work to each other as slow, which may be what took 62 s above.
+
+### The farms that fell behind
+
+In the first run, 14 to 59% of one host's processor time was stolen, for eight minutes. Its farms of one edge fell at most 21 s behind, with 7 violations. Its three farms of three edges fell 375 to 542 s behind.
+Once the processors were back, those farms' own work kept them 97% full. Their gateways took 110, 215 and 350 s more to catch up, and their rules had not when the run ended, 520 s after. So 70 alerts had not been raised, 207 were not complete, and 314 were late. Two storms were split over several snapshots.
+No saved sample was wrong. The checker counts 430,868 acknowledged samples as lost, since the records lacked them when the farms were stopped. Whether all would have come is **not proved**.
+
+One of those farms has 51 turbines, and makes only 17,000 samples a second. As the processors came back, each edge had 3,000 to 8,000 reviews and catch-ups waiting for a turn. Its edges had taken 12.7 M samples, for about 3 M that were acknowledged.
+**One edge had 314 connections at its gate.** A gateway leaves after 3 s with no acknowledgement, and the edge closes its side. But it had read up to 128 kB ahead, which is 200 of these batches, and each still waited up to 1.5 s at the gate, and was logged.
+So every move made the gate fuller, and the next move likelier. The resets in mid-handshake of the first try were there too.
+
+A closed connection was made to bring no more backlog (`TestABacklogLeavesTheGateWithItsGateway`), and [later](bugs/chaos-last-batches.md) only no more resends. To measure the first alone, `many-farms --farms 8` ran on hosts of 6 cores, with 100 busy loops beside it for 90 s, on seeds 69301 to 69303, unchecked.
+Its largest farm then caught up in 31 and 26 s before the change, and in 16, 21 and 12 s after it. In the third run before, it never fell behind. With 40 loops, only one run of six did, which was before. Each run had its own host, so this is only a hint.
+
+None of those runs stayed behind, so **the collapse was not reproduced, and is not shown to be mended.** In the second full run one host lost 45% for a while too, and no gateway fell 2 s behind. The rest is [the cliff](the-cliff.md).

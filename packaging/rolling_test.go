@@ -30,7 +30,7 @@ var (
 
 // host is one machine, with folders and a loopback address of its own.
 type host struct {
-	*testing.T
+	testing.TB
 	program, role, name, address, dir string
 	service                           *exec.Cmd
 	powerSwitch                       io.Writer // A byte has the service drop its unsynced writes, and end.
@@ -42,12 +42,12 @@ func (h *host) command(args ...string) *exec.Cmd {
 	return cmd
 }
 
-func (h *host) do(args ...string) string { return output(h.T, h.command(args...)) }
+func (h *host) do(args ...string) string { return output(h.TB, h.command(args...)) }
 
 func (h *host) setUp(code string, args ...string) {
 	cmd := h.command(append(args, "--name", h.name, "--address", h.address, "--port", "9400", "--data", "data")...)
 	cmd.Stdin = strings.NewReader(code)
-	output(h.T, cmd)
+	output(h.TB, cmd)
 	h.start()
 }
 
@@ -127,7 +127,7 @@ func rollingRestart(t *testing.T, program string) {
 	subnet := fmt.Sprintf("127.%d.%d.", 1+rand.IntN(120), rand.IntN(250)) // Other packages' tests use those from 127.128.
 	var hosts []*host
 	for i, role := range append(slices.Repeat([]string{"hq"}, 3), slices.Repeat([]string{"edge"}, *edges)...) {
-		hosts = append(hosts, &host{T: t, program: program, role: role, name: fmt.Sprint(role, i+1), address: fmt.Sprint(subnet, i+1), dir: t.TempDir()})
+		hosts = append(hosts, &host{TB: t, program: program, role: role, name: fmt.Sprint(role, i+1), address: fmt.Sprint(subnet, i+1), dir: t.TempDir()})
 	}
 	hq := hosts[0]
 	hq.setUp("", "init")

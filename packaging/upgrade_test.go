@@ -47,17 +47,17 @@ type site struct {
 
 // fleet is installed from the Debian package, as docs/install.md and docs/fleet.md say.
 type fleet struct {
-	*testing.T
+	testing.TB
 	hq    *host
 	sites []*site
 }
 
-func installFleet(t *testing.T, program, key string, sizes ...int) *fleet {
+func installFleet(t testing.TB, program, key string, sizes ...int) *fleet {
 	subnet := fmt.Sprintf("127.%d.%d.", 1+rand.IntN(120), rand.IntN(250))
 	newHost := func(role, name string, number int) *host {
-		return &host{T: t, program: program, role: role, name: name, address: fmt.Sprint(subnet, number), dir: t.TempDir()}
+		return &host{TB: t, program: program, role: role, name: name, address: fmt.Sprint(subnet, number), dir: t.TempDir()}
 	}
-	f := &fleet{T: t, hq: newHost("hq", "hq1", 1)}
+	f := &fleet{TB: t, hq: newHost("hq", "hq1", 1)}
 	f.hq.setUp("", "init")
 	f.hq.await()
 	f.write("catalog.json", must.Get(json.Marshal(sim.Fleet(1, len(sizes), *farmTurbines, false))))
@@ -99,7 +99,7 @@ func (f *fleet) write(name string, data []byte) {
 	}
 }
 
-func (s *site) cut(t *testing.T, isCut bool) {
+func (s *site) cut(t testing.TB, isCut bool) {
 	conditions := link.Standard()
 	conditions.CutUp, conditions.CutDown = isCut, isCut
 	if err := s.link.Set(conditions); err != nil {
@@ -183,14 +183,14 @@ type farmAnomaly struct {
 	farm int
 }
 
-// overheat has bearings overheat on every farm until the returned function is called. Each one's last alert has cleared by its next turn.
-func (f *fleet) overheat() (stop func() []farmAnomaly) {
+// overheat has bursts of bearings overheat on every farm, until the returned function is called. Each one's last alert has cleared by its next turn.
+func (f *fleet) overheat(burst int, every time.Duration) (stop func() []farmAnomaly) {
 	var all []farmAnomaly
 	var work sync.WaitGroup
 	done := make(chan struct{})
 	work.Go(func() {
-		for i, bursts := 0, time.Tick(*alertsEvery); ; {
-			for n := range 6 {
+		for i, bursts := 0, time.Tick(every); ; {
+			for n := range burst {
 				for _, s := range f.sites {
 					a := anomaly{1 + i%*farmTurbines, 1 + i / *farmTurbines % 6, time.Now().Add(time.Duration(3+n) * time.Second)}
 					all = append(all, farmAnomaly{a, s.id})
@@ -210,8 +210,7 @@ func (f *fleet) overheat() (stop func() []farmAnomaly) {
 }
 
 // checkAlerts wants one for each anomaly, with a complete picture. It logs the times to picture, which depend on the computer.
-func (f *fleet) checkAlerts(anomalies []farmAnomaly) {
-	var alerts []api.Alert
+func (f *fleet) checkAlerts(anomalies []farmAnomaly) (alerts []api.Alert) {
 	unfinished := func(a api.Alert) bool { return a.State != api.Complete }
 	for began := time.Now(); time.Since(began) < 4*time.Minute; time.Sleep(time.Second) {
 		alerts = nil
@@ -229,7 +228,7 @@ func (f *fleet) checkAlerts(anomalies []farmAnomaly) {
 		case unfinished(alerts[i]):
 			f.Errorf("the snapshot of %+v is %s:\n%s", want, alerts[i].State, f.hq.do("snapshot", "status", alerts[i].ID))
 		default:
-			times[want.farm] = append(times[want.farm], time.Duration(alerts[i].Saved-alerts[i].Time).Seconds()-30)
+			times[want.farm] = append(times[want.farm], timeToPicture(alerts[i]))
 		}
 	}
 	if len(alerts) != len(anomalies) {
@@ -240,21 +239,35 @@ func (f *fleet) checkAlerts(anomalies []farmAnomaly) {
 			f.Logf("farm %d: %d pictures; the median took %.2f s, and the slowest %.2f", s.id, len(all), all[len(all)/2], all[max(0, len(all)-8):])
 		}
 	}
+	return alerts
+}
+
+func windowEnd(a api.Alert) time.Time { return a.Time.UTC().Add(30 * time.Second) }
+
+func timeToPicture(a api.Alert) float64 { return a.Saved.UTC().Sub(windowEnd(a)).Seconds() }
+
+// buildPackages builds some releases into a folder. It returns the program in the first one's Debian package, and the public half of release.key.
+func buildPackages(t testing.TB, releases ...string) (dist, program, key string) {
+	dist, root := t.TempDir(), t.TempDir()
+	for _, release := range releases {
+		run(t, "..", "go", "run", "./packaging", "-version", release, "-arch", runtime.GOARCH, "-out", dist)
+	}
+	run(t, dist, "dpkg-deb", "--extract", fmt.Sprintf("windsnap_%s_%s.deb", releases[0], runtime.GOARCH), root)
+	program = filepath.Join(root, "usr/bin/windsnap")
+	return dist, program, strings.TrimSpace(run(t, dist, program, "upgrade", "key", "release.key"))
+}
+
+func upgradeFile(dist, release string) string {
+	return filepath.Join(dist, fmt.Sprintf("windsnap-%s-linux-%s.upgrade", release, runtime.GOARCH))
 }
 
 // Farm 1 gets a broken build first. Then farm 2 loses power, while it fetches and in a trial, and farm 3, of one edge, its link.
 func TestThreeFarmsAreUpgradedFromHeadquarters(t *testing.T) {
 	t.Parallel()
-	dist, root := t.TempDir(), t.TempDir()
-	for _, release := range []string{oldRelease, newRelease} {
-		run(t, "..", "go", "run", "./packaging", "-version", release, "-arch", runtime.GOARCH, "-out", dist)
-	}
-	run(t, dist, "dpkg-deb", "--extract", fmt.Sprintf("windsnap_%s_%s.deb", oldRelease, runtime.GOARCH), root)
-	program := filepath.Join(root, "usr/bin/windsnap")
-	key := strings.TrimSpace(run(t, dist, program, "upgrade", "key", "release.key"))
+	dist, program, key := buildPackages(t, oldRelease, newRelease)
 	f := installFleet(t, program, key, 3, 3, 1)
 
-	good := filepath.Join(dist, fmt.Sprintf("windsnap-%s-linux-%s.upgrade", newRelease, runtime.GOARCH))
+	good := upgradeFile(dist, newRelease)
 	manifest := must.Get(must.Get(signed.Parse(must.Get(os.ReadFile(good)))).Read())
 	broken := manifest
 	broken.Release = brokenRelease
@@ -269,7 +282,7 @@ func TestThreeFarmsAreUpgradedFromHeadquarters(t *testing.T) {
 		return runs(u.Farms[0], oldRelease) && runs(u.Farms[1], oldRelease) && runs(u.Farms[2], oldRelease)
 	}
 	f.await("the farms have said what they run", allRunOld)
-	stop := f.overheat()
+	stop := f.overheat(6, *alertsEvery)
 	defer stop()
 
 	f.hq.do("upgrade", "start", brokenRelease, "--trial", "3s", "--pause", "0s")

@@ -24,7 +24,7 @@ func (j *judge) checkAlerts() {
 		}
 	}
 	for _, rule := range j.Rules {
-		if rule.Silent != 0 {
+		if rule.Silent != 0 || rule.Records {
 			continue
 		}
 		for _, d := range j.Devices {
@@ -81,6 +81,10 @@ func (j *judge) match(rule record.Rule, key api.Key, e episode, alerts []*alert)
 			rest = append(rest, a)
 		}
 	}
+	if j.gateWasDoubted(rule, key.Turbine, e) {
+		j.result.Features["doubted_gates"]++
+		return rest
+	}
 	if len(own) == 0 {
 		j.find(8, "missed", key.Turbine, "%s: no alert stands for the value %v at %s%s",
 			j.subject(rule.ID, key), e.value, j.clock(e.time), j.trigger(key.Turbine, e.time))
@@ -94,6 +98,7 @@ func (j *judge) match(rule record.Rule, key api.Key, e episode, alerts []*alert)
 	if isRight {
 		j.checkDelay(rule, a, j.inputSent(rule, a))
 		j.checkClearsMeanwhile(rule, a, e)
+		j.checkCourse(rule, a, e)
 	} else {
 		j.blame(8, "wrong", a, "it is %q with the value %v, and should be %q with %v at %s%s",
 			a.Severity, a.Value, rule.Severity, e.value, j.clock(e.time), j.trigger(key.Turbine, e.time))
@@ -102,6 +107,23 @@ func (j *judge) match(rule record.Rule, key api.Key, e episode, alerts []*alert)
 		j.blame(8, "never-cleared", a, "it is still active, and its episode ended at %s", j.clock(e.end))
 	}
 	return rest
+}
+
+// gateWasDoubted reports whether a last revision lists an episode's gate as unknown, where both of two Sparkplug bridges had lost their connections.
+// Its alert may then be late or missing: see journal/bugs/twin-switch.md.
+func (j *judge) gateWasDoubted(rule record.Rule, turbine int, e episode) bool {
+	if rule.Gate == "" {
+		return false
+	}
+	gate := j.streamsOf(turbine, rule.Gate)[0]
+	return slices.ContainsFunc(j.Downloads, func(d *record.Download) bool {
+		a := j.byID[d.Alert]
+		if a == nil || d.Revision != a.Revision {
+			return false
+		}
+		m := (&revision{Download: d}).listing(gate, e.time-1, max(e.time, e.end))
+		return m != nil && j.lostBothBridges(m)
+	})
 }
 
 // isClose allows for the order in which a sum is added up.

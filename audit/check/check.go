@@ -32,6 +32,8 @@ type Result struct {
 	DerivedSamples    int
 	TakenMessages     int
 	Polls             int
+	// Features counts what was compared of those, by name.
+	Features map[string]int
 }
 
 // judge holds a record, and the indexes that the checks share.
@@ -48,6 +50,8 @@ type judge struct {
 
 	alerts []*alert // All that anyone saw, in the order in which they did.
 	byID   map[string]*alert
+	// linked has the linked snapshots and recordings. byID has them too.
+	linked []*alert
 	// reported keeps one fault of an alert from filling the report.
 	reported map[[2]string]bool
 }
@@ -58,6 +62,9 @@ type alert struct {
 	listed       bool // It is in that list.
 	sightings    []record.Sighting
 	downloads    []*record.Download
+	// A linked snapshot has what the farm asked for, and the streams that it should have.
+	asked *api.ByHand
+	due   []api.Stream
 }
 
 // Record judges a record.
@@ -74,6 +81,9 @@ func Record(rec *record.Record) Result {
 	j.checkStorm()
 	j.checkMarkers()
 	j.checkShown()
+	j.checkFeatures()
+	j.checkEvents()
+	j.checkSettings()
 	slices.SortStableFunc(j.result.Findings, func(a, b Finding) int {
 		return cmp.Or(cmp.Compare(a.Promise, b.Promise), cmp.Compare(a.Sort, b.Sort), cmp.Compare(a.Protocol, b.Protocol))
 	})
@@ -85,6 +95,7 @@ func newJudge(rec *record.Record) *judge {
 		Record: rec, kinds: map[string]record.Kind{}, kindByID: map[int]record.Kind{}, rules: map[int]record.Rule{},
 		gateways: map[int]*record.Gateway{}, byID: map[string]*alert{}, reported: map[[2]string]bool{},
 	}
+	j.result.Features = map[string]int{}
 	for _, k := range rec.Kinds {
 		j.kinds[k.Name] = k
 		j.kindByID[k.ID] = k
@@ -102,6 +113,7 @@ func newJudge(rec *record.Record) *judge {
 	for _, listed := range rec.Lists[0].Alerts {
 		j.note(listed).listed = true
 	}
+	j.indexLinked()
 	for _, d := range rec.Downloads {
 		if a := j.byID[d.Alert]; a != nil {
 			a.downloads = append(a.downloads, d)
@@ -110,6 +122,7 @@ func newJudge(rec *record.Record) *judge {
 	j.result.Alerts = len(j.alerts)
 	j.indexSent()
 	j.indexDevices()
+	j.noteDueOfLinked()
 	return j
 }
 
@@ -123,6 +136,9 @@ func (j *judge) note(shown record.Alert) *alert {
 	a.Alert = shown
 	return a
 }
+
+// recorded lists all that have records.
+func (j *judge) recorded() []*alert { return slices.Concat(j.alerts, j.linked) }
 
 func (a *alert) time() record.Time { return record.Time(a.Time) }
 
@@ -165,7 +181,11 @@ func (j *judge) blame(promise int, sort string, a *alert, format string, args ..
 		return
 	}
 	j.reported[key] = true
-	j.find(promise, sort, a.Turbine, "alert %s (%s at %s): %s", a.ID, j.subject(a.Rule, a.Key), j.clock(a.time()), fmt.Sprintf(format, args...))
+	subject := j.subject(a.Rule, a.Key)
+	if a.asked != nil {
+		subject = fmt.Sprint(a.asked.What(), ", turbine ", a.Turbine)
+	}
+	j.find(promise, sort, a.Turbine, "alert %s (%s at %s): %s", a.ID, subject, j.clock(a.time()), fmt.Sprintf(format, args...))
 }
 
 // clock gives a time as seconds into the run.

@@ -326,7 +326,7 @@ var plants = []plant{
 }
 
 func TestPlantedFaultsAreFound(t *testing.T) {
-	for _, p := range plants {
+	for _, p := range slices.Concat(plants, featurePlants) {
 		t.Run(p.name, func(t *testing.T) {
 			f := faultlessFarm()
 			p.change(f)
@@ -351,7 +351,7 @@ func TestEveryCheckInTheReadmeHasAPlantedFault(t *testing.T) {
 	for _, row := range regexp.MustCompile("(?m)^\\| (\\d+) \\| `([a-z-]+)` \\|").FindAllStringSubmatch(string(readme), -1) {
 		listed = append(listed, row[1]+" "+row[2])
 	}
-	for _, p := range plants {
+	for _, p := range slices.Concat(plants, featurePlants) {
 		if p.want != "" {
 			planted = append(planted, strings.Split(p.want, ", ")...)
 		}

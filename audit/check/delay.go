@@ -27,6 +27,22 @@ func isOutage(f record.Fault) bool {
 	return slices.Contains([]string{record.Kill, record.Wipe, record.Pause, record.CutOff}, f.Type)
 }
 
+func isSlow(f record.Fault) bool { return f.Type == record.Starve || f.Type == record.Crawl }
+
+// awayWith counts the edges that are out or slow in a fault, and in any crawl that it lies within.
+func (j *judge) awayWith(f record.Fault) int {
+	if !isOfEdges(f) || !isOutage(f) && !isSlow(f) {
+		return 0
+	}
+	away := len(f.Machines)
+	for _, crawl := range j.Faults {
+		if isOutage(f) && isOfEdges(crawl) && crawl.Type == record.Crawl && crawl.From < f.To && f.From < crawl.To {
+			away += len(crawl.Machines)
+		}
+	}
+	return away
+}
+
 // checkDelay checks how soon the farm, and then headquarters, showed an alert whose input was sent by then (promise 7).
 func (j *judge) checkDelay(rule record.Rule, a *alert, sent record.Time) {
 	farm, shown := a.first(atFarm)
@@ -107,9 +123,11 @@ func (j *judge) farmResumes(f record.Fault, a *alert, sent record.Time) record.T
 		return f.To + afterReplay
 	case !isOfEdges(f) || f.Type == record.NoMarkers || f.Type == record.SlowDisk:
 		return 0
-	case f.Type == record.Starve:
+	case f.Type == record.Crawl && len(f.Machines) == 1 && j.protocol(a.Turbine) == record.Batch:
+		return min(sent, f.To) + afterOneEdge - allowed
+	case isSlow(f):
 		return f.To + afterOneEdge
-	case len(f.Machines) == 1:
+	case j.awayWith(f) == 1:
 		return f.From + afterOneEdge
 	}
 	rule := j.rules[a.Rule]
@@ -148,9 +166,9 @@ func (j *judge) checkClearsMeanwhile(rule record.Rule, a *alert, e episode) {
 // uplinkResumes is when a fault stops delaying alerts on their way to headquarters.
 func uplinkResumes(f record.Fault) record.Time {
 	switch {
-	case isOutage(f) && len(f.Machines) == 1:
+	case (isOutage(f) || f.Type == record.Crawl) && len(f.Machines) == 1:
 		return f.From + afterUplink
-	case isOutage(f) || f.Type == record.LinkDown || f.Type == record.Starve:
+	case isOutage(f) || f.Type == record.LinkDown || isSlow(f):
 		return f.To + afterUplink
 	}
 	return 0

@@ -100,7 +100,7 @@ func (n numbered) has(want api.Range) bool {
 // withdrawn alert may have another value there, and must then say which (promise 5).
 func (j *judge) checkTrigger(r *revision) {
 	shown := r.Picture.Alert
-	if !r.isComplete() || j.rules[r.alert.Rule].Silent != 0 {
+	if !r.isComplete() || r.alert.asked != nil || j.rules[r.alert.Rule].Silent != 0 {
 		return
 	}
 	want := shown.Value

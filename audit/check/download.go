@@ -57,6 +57,9 @@ func (a *alert) revisions() []*revision {
 			Download: d, alert: a, isLast: d.Revision == a.Revision, streams: map[api.Stream][]record.Sample{},
 			after: trigger - halfWindow - 1, through: trigger + halfWindow,
 		}
+		if a.asked != nil {
+			r.after, r.through = record.Time(a.asked.Window.After), record.Time(a.asked.Window.Through)
+		}
 		for _, s := range d.Streams {
 			r.streams[s.Name] = s.Samples
 		}
@@ -73,6 +76,9 @@ func (j *judge) fault(promise int, sort string, r *revision, format string, args
 
 // dueStreams lists the raw streams that an alert's rule asks for.
 func (j *judge) dueStreams(a *alert) []api.Stream {
+	if a.asked != nil {
+		return a.due
+	}
 	rule := j.rules[a.Rule]
 	streams := j.members(rule, a.Key)
 	for _, kind := range append([]string{rule.Gate}, rule.Saves...) {
@@ -83,7 +89,7 @@ func (j *judge) dueStreams(a *alert) []api.Stream {
 
 // checkDownloads checks every revision of every record (promises 4, 5, 6 and 11).
 func (j *judge) checkDownloads() {
-	for _, a := range j.alerts {
+	for _, a := range j.recorded() {
 		for _, r := range a.revisions() {
 			j.result.Downloads++
 			j.checkWindow(r)

@@ -81,7 +81,7 @@ func (s signal) isSentAt(tick int) bool {
 type farm struct{ *record.Record }
 
 func faultlessFarm() farm {
-	f := farm{&record.Record{Start: start, End: at(ticks), Kinds: kinds, Rules: story.Rules()}}
+	f := farm{&record.Record{Start: start, End: at(ticks), Kinds: kinds, Rules: story.Options{Features: true}.Rules()}}
 	for i := range f.Rules {
 		f.Rules[i].ID = i + 1
 		f.Rules[i].Added = start

@@ -12,7 +12,7 @@ import (
 // in (promise 10), and no message refused (promise 4). It gives a finding for each run of messages.
 func (j *judge) checkKept() {
 	lost := map[*record.Message]string{}
-	for _, a := range j.alerts {
+	for _, a := range j.recorded() {
 		for _, r := range a.revisions() {
 			if r.isLast {
 				j.noteLost(r, lost)
@@ -44,7 +44,7 @@ func (j *judge) checkRead(turbine int) {
 	for _, gap := range j.unread(turbine) {
 		from, to := gap[0].time()-j.gateways[turbine].Skew, gap[len(gap)-1].time()-j.gateways[turbine].Skew
 		isExcused := slices.ContainsFunc(j.Faults, func(f record.Fault) bool {
-			stopsReading := f.Type == record.GatewayCut && f.Turbine == turbine || isOfEdges(f) && isOutage(f) && len(f.Machines) > 1
+			stopsReading := f.Type == record.GatewayCut && f.Turbine == turbine || f.Type != record.Starve && j.awayWith(f) > 1
 			return stopsReading && f.From-withinTrueTime <= to && from <= f.To+toConnect
 		})
 		if !isExcused && to > j.Start+toConnect && from < j.End-toConnect {

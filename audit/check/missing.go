@@ -120,16 +120,61 @@ func (j *judge) checkEntry(r *revision, m *api.Missing) {
 		j.fault(4, "false-reason", r, "it lists %s, though a copy survived, no budget ran out and the link came back", j.entry(m))
 	case taken >= 0:
 		j.fault(4, "source-blamed", r, "it lists %s, but %s", j.entry(m), j.journey(sent[taken].message))
-	case r.isLast && !j.sourceHadHole(m.Stream.Turbine, after, through):
+	case r.isLast && !j.sourceHadHole(m.Stream.Turbine, after, through) && !j.awaitedBirth(m):
 		j.fault(4, "needless-partial", r, "it lists %s, and the source sent all that was due then", j.entry(m))
 	}
 }
 
-// wasDown reports whether a span is rightly listed as farm_down: most edges were killed, at most 6 s after it began, until it ended.
+// wasDown reports whether a span is rightly listed as farm_down: most edges were killed, at most 6 s after it began, and had only just returned, or yet to acknowledge anything, as it ended.
 func (j *judge) wasDown(m *api.Missing) bool {
+	const longestStart = 10 * record.Second // Edges that hear each other are listening by then, whatever they acknowledge.
 	return m.Reason == "farm_down" && slices.ContainsFunc(j.Faults, func(f record.Fault) bool {
-		covers := f.From-6*record.Second <= record.Time(m.After) && (f.To == 0 || record.Time(m.Through) <= f.To+afterSeveral)
-		return isOfEdges(f) && f.Type == record.Kill && 2*len(f.Machines) > story.Edges && covers
+		if !isOfEdges(f) || f.Type != record.Kill || 2*len(f.Machines) <= story.Edges || record.Time(m.After) < f.From-6*record.Second {
+			return false
+		}
+		return f.To == 0 || record.Time(m.Through) <= max(f.To+afterSeveral, min(j.upAgain(f), f.To+longestStart))
+	})
+}
+
+// awaitedBirth reports whether docs/gateways.md lets a Sparkplug switch be unknown in a span, though all was sent in the end.
+// Either it had a change that was not yet sent, which a birth then showed, or both of two bridges had lost their connections.
+func (j *judge) awaitedBirth(m *api.Missing) bool {
+	protocol := j.protocol(m.Stream.Turbine)
+	if protocol != record.Sparkplug && protocol != record.SparkplugQoS1 || !j.kindByID[m.Stream.Kind].OnChange {
+		return false
+	}
+	after, through := record.Time(m.After), record.Time(m.Through)
+	g := j.gateways[m.Stream.Turbine]
+	wasOvertaken := func(s *sentSample) bool {
+		overtakes := func(birth record.Time) bool { return s.time()-g.Skew <= birth && birth <= s.message.Taken }
+		return s.taken() && after <= s.message.FirstSent() && through <= s.message.Taken && slices.ContainsFunc(g.Births, overtakes)
+	}
+	return slices.ContainsFunc(within(j.sentOn(m.Stream), 0, through+1+max(g.Skew, 0)), wasOvertaken) || j.lostBothBridges(m)
+}
+
+// lostBothBridges reports whether each of a Sparkplug node's two had lost its connection by a span's end, and may not have had a birth by its start.
+func (j *judge) lostBothBridges(m *api.Missing) bool {
+	g := j.gateways[m.Stream.Turbine]
+	if j.protocol(m.Stream.Turbine) != record.SparkplugQoS1 || g.Messages[0].Twin == nil {
+		return false
+	}
+	isNear := func(from, to record.Time) bool {
+		const untilReborn = 10 * record.Second // An edge asks every 5 s.
+		return from <= record.Time(m.Through) && (to == 0 || record.Time(m.After) <= to+untilReborn)
+	}
+	var moves [][]record.Send
+	for _, both := range g.Messages {
+		for _, sent := range []*record.Message{both, both.Twin} {
+			if sent != nil && len(sent.Sends) > 1 && isNear(sent.Sends[0].At, sent.Taken) {
+				moves = append(moves, sent.Sends)
+			}
+		}
+	}
+	isOthers := func(move []record.Send) bool { // The two have no edge in common.
+		return !slices.ContainsFunc(move, func(s record.Send) bool { return s.Edge == moves[0][0].Edge || s.Edge == moves[0][1].Edge })
+	}
+	return slices.ContainsFunc(moves, isOthers) || slices.ContainsFunc(j.Faults, func(f record.Fault) bool {
+		return f.Type == record.GatewayCut && f.Turbine == g.Turbine && isNear(f.From, f.To)
 	})
 }
 
@@ -139,8 +184,8 @@ func (j *judge) checkOpenReason(r *revision, m *api.Missing) {
 	var mostAway int
 	for _, f := range j.Faults {
 		isMeanwhile := f.From < record.Time(r.Picture.Alert.Saved) && (f.To == 0 || record.Time(m.After) < f.To+afterSeveral)
-		if isMeanwhile && isOfEdges(f) && (isOutage(f) || f.Type == record.Starve) {
-			mostAway = max(mostAway, len(f.Machines))
+		if isMeanwhile {
+			mostAway = max(mostAway, j.awayWith(f))
 		}
 	}
 	switch {

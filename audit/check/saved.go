@@ -55,7 +55,7 @@ func (j *judge) checkSaved() {
 			}
 		}
 	}
-	for _, a := range j.alerts {
+	for _, a := range j.recorded() {
 		for _, d := range a.downloads {
 			j.checkRevision(a, d)
 		}

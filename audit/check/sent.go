@@ -120,6 +120,13 @@ func lastKept(sent []*sentSample, t record.Time) *sentSample {
 
 // journey tells what became of a message.
 func (j *judge) journey(m *record.Message) string {
+	if m.Twin != nil {
+		return j.journeyOfCopy(m) + "; as for its twin, " + j.journeyOfCopy(m.Twin)
+	}
+	return j.journeyOfCopy(m)
+}
+
+func (j *judge) journeyOfCopy(m *record.Message) string {
 	var steps []string
 	for i, send := range m.Sends {
 		isAtAnEnd := i == 0 || i >= len(m.Sends)-2

@@ -39,8 +39,8 @@ func (j *judge) checkWasSilent(rule record.Rule, a *alert) {
 		return
 	}
 	const timely = 250 * record.Millisecond // docs/stages.md has a sample that arrives so soon heard at its own time.
-	earliest := heard.Sends[0].At - record.Tick
-	if delay := heard.Sends[0].At - heard.Time; 0 <= delay && delay <= timely {
+	earliest := heard.FirstSent() - record.Tick
+	if delay := heard.FirstSent() - heard.Time; 0 <= delay && delay <= timely {
 		earliest = heard.Time
 	}
 	if earliest > a.time()-rule.Silent {
@@ -52,7 +52,7 @@ func (j *judge) checkWasSilent(rule record.Rule, a *alert) {
 func (j *judge) lastHeard(turbine int, t record.Time) *record.Message {
 	var last *record.Message
 	for _, m := range j.gateways[turbine].Messages {
-		if m.Taken != 0 && m.Taken <= t && (last == nil || m.Sends[0].At > last.Sends[0].At) {
+		if m.Taken != 0 && m.Taken <= t && (last == nil || m.FirstSent() > last.FirstSent()) {
 			last = m
 		}
 	}
@@ -112,18 +112,31 @@ func (j *judge) upAgain(blackout record.Fault) record.Time {
 	return first
 }
 
+// underWayUntil is when the last request was answered that a gateway had made before it was cut off.
+func (j *judge) underWayUntil(cut record.Fault) (last record.Time) {
+	for _, m := range j.gateways[cut.Turbine].Messages {
+		for _, sent := range []*record.Message{m, m.Twin} {
+			isField := sent != nil && len(sent.Sends) > 0 && sent.Sends[0].Edge != ""
+			if isField && sent.Sends[len(sent.Sends)-1].At < cut.From && sent.Taken < cut.To {
+				last = max(last, sent.Taken)
+			}
+		}
+	}
+	return last
+}
+
 // lastArrival is the latest that an edge can have read something of a gateway, once its fault had begun.
 func (j *judge) lastArrival(f record.Fault) record.Time {
 	last := f.From + record.Tick
 	for _, other := range j.Faults {
 		// A frozen edge reads what was sent to it when it wakes.
-		isFrozen := isOfEdges(other) && (other.Type == record.Pause || other.Type == record.Starve || other.Type == record.CutOff)
+		isFrozen := isOfEdges(other) && (other.Type == record.Pause || isSlow(other) || other.Type == record.CutOff)
 		if isFrozen && other.From <= f.From && f.From <= other.To {
 			last = max(last, other.To+record.Second)
 		}
 	}
 	if f.Type == record.GatewayCut {
-		return last
+		return max(last, j.underWayUntil(f))
 	}
 	// A silent source's gateway still sends what it holds.
 	for _, m := range j.gateways[f.Turbine].Messages {
@@ -132,6 +145,9 @@ func (j *judge) lastArrival(f record.Fault) record.Time {
 		case len(m.Sends) == 0 && j.protocol(f.Turbine) == record.OPCUA: // Nobody had subscribed, so it is not held.
 		case m.Taken != 0:
 			last = max(last, m.Taken)
+			if m.Twin != nil {
+				last = max(last, m.Twin.Taken)
+			}
 		case m.Refusal != "" || j.protocol(f.Turbine) == record.OPCUA:
 			last = max(last, m.Sends[len(m.Sends)-1].At+record.Second)
 		default:

@@ -27,6 +27,10 @@ func (c *Cluster) Suffer(ctx context.Context, f record.Fault) (record.Fault, err
 	switch f.Type {
 	case record.Starve:
 		err = c.starve(ctx, f)
+	case record.Crawl:
+		err = c.crawl(ctx, f)
+	case record.NewSettings:
+		err = c.changeSettings(ctx)
 	case record.SlowDisk:
 		err = c.inject(ctx, f, api.Fault{Type: api.FaultSlowDisk, DelaySeconds: 0.2})
 	case record.NoMarkers:
@@ -73,6 +77,29 @@ func (c *Cluster) starve(ctx context.Context, f record.Fault) error {
 	return ctx.Err()
 }
 
+func (c *Cluster) crawl(ctx context.Context, f record.Fault) error {
+	for _, name := range f.Machines {
+		if err := c.Do("crawl", fmt.Sprint(name, " ", f.Cores)); err != nil {
+			return err
+		}
+	}
+	if err := record.SleepUntil(ctx, f.To); err != nil {
+		return err
+	}
+	return c.Do("end-crawl", f.Machines...)
+}
+
+func (c *Cluster) changeSettings(ctx context.Context) error {
+	hq, err := c.Client(c.HQ...)
+	if err != nil {
+		return err
+	}
+	return Persist(ctx, func() error {
+		_, err := hq.SetFarmSettings(ctx, 1, api.SettingsRequest{Text: new("outbox_mb = 13000\n")})
+		return err
+	})
+}
+
 // inject gives the edges a fault that they take through their API.
 func (c *Cluster) inject(ctx context.Context, f record.Fault, fault api.Fault) error {
 	fault.Seconds = (f.To - f.From).Seconds()
@@ -85,4 +112,14 @@ func (c *Cluster) inject(ctx context.Context, f record.Fault, fault api.Fault) e
 		}
 	}
 	return record.SleepUntil(ctx, f.To)
+}
+
+// Persist repeats a step until it works, for up to a minute.
+func Persist(ctx context.Context, step func() error) error {
+	deadline := record.Now() + 60*record.Second
+	err := step()
+	for err != nil && record.Now() < deadline && record.Sleep(ctx, 2*record.Tick) {
+		err = step()
+	}
+	return err
 }

@@ -79,13 +79,15 @@ func (g *gateway) sendField(ctx context.Context) {
 // session sends to one edge, until that fails or the gateway is cut off.
 func (g *gateway) session(ctx context.Context, edge *cluster.Machine, box *outbox) {
 	var l link
-	switch g.turbine.Protocol {
-	case record.Line:
-		l = newLineLink(g.farm, edge, g.turbine.Number)
-	case record.JSON:
+	switch {
+	case g.broker != nil:
+		l = &bridgeLink{mqtt: &mqtt{gateway: g, edge: edge}}
+	case g.turbine.Protocol == record.Line:
+		l = newLineLink(g, edge)
+	case g.turbine.Protocol == record.JSON:
 		l = &jsonLink{mqtt: &mqtt{gateway: g, edge: edge}}
 	default:
-		l = &sparkplugLink{mqtt: &mqtt{gateway: g, edge: edge}, acknowledged: g.turbine.Protocol == record.SparkplugQoS1, latest: &box.latest}
+		l = &sparkplugLink{mqtt: &mqtt{gateway: g, edge: edge}, acknowledged: g.turbine.Protocol == record.SparkplugQoS1, node: node{g, &box.latest, 0}}
 	}
 	defer l.close()
 	for g.fill(ctx, box) && !g.isCutOff() {

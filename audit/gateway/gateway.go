@@ -6,6 +6,7 @@ package gateway
 import (
 	"context"
 	"crypto/tls"
+	"fmt"
 	"sync"
 
 	"github.com/windsnap/windsnap/audit/cluster"
@@ -18,39 +19,51 @@ type Farm struct {
 	Edges []*cluster.Machine
 	// Certified has a gateway's certificate, and Anonymous only the authority's.
 	Certified, Anonymous *tls.Config
-	Token                string
+	// TwinToken is that of a gateway which is declared to send to two edges.
+	Token, TwinToken string
 	// Controllers has the address of each turbine that the edges read, as the layout gives it.
 	Controllers map[int]string
 }
+
+// anHour is how many messages may wait.
+const anHour = 36000
 
 // gateway is one turbine's sender.
 type gateway struct {
 	farm    Farm
 	turbine *story.Turbine
 	start   record.Time
+	// name is its MQTT client id, or its bucket.
+	name string
+	// broker is set for a bridge, which relays that one's messages.
+	broker *broker
+	// births belongs to the goroutine that writes its Sparkplug payloads.
+	births []record.Time
 	// sampled takes each new message to the protocol's goroutine, which then owns it.
 	sampled chan *record.Message
 }
 
 // Run sends a turbine's samples from start until ctx ends, and returns what it sent.
 func Run(ctx context.Context, farm Farm, t *story.Turbine, start record.Time) (*record.Gateway, error) {
-	const anHour = 36000
-	g := &gateway{farm: farm, turbine: t, start: start, sampled: make(chan *record.Message, anHour)}
+	g := &gateway{farm: farm, turbine: t, start: start, name: fmt.Sprint("audit-", t.Number), sampled: make(chan *record.Message, anHour)}
 	log := &record.Gateway{Turbine: t.Number, Protocol: t.Protocol, NewestFirst: t.NewestFirst, Skew: t.Skew}
 	ctx, stop := context.WithCancel(ctx)
 	var sampler sync.WaitGroup
 	sampler.Go(func() { log.Messages = g.sample(ctx) })
 	var err error
-	switch t.Protocol {
-	case record.Batch:
+	switch {
+	case t.Twin:
+		g.sendTwice(ctx)
+	case t.Protocol == record.Batch:
 		err = g.sendBatches(ctx)
-	case record.OPCUA:
+	case t.Protocol == record.OPCUA:
 		err = g.serveOPCUA(ctx)
 	default:
 		g.sendField(ctx)
 	}
 	stop()
 	sampler.Wait()
+	log.Births = g.births
 	return log, err
 }
 

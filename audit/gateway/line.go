@@ -19,11 +19,11 @@ type lineLink struct {
 	turbine    int
 }
 
-func newLineLink(farm Farm, edge *cluster.Machine, turbine int) *lineLink {
-	transport := &http.Transport{TLSClientConfig: farm.Anonymous.Clone()}
+func newLineLink(g *gateway, edge *cluster.Machine) *lineLink {
+	transport := &http.Transport{TLSClientConfig: g.farm.Anonymous.Clone()}
 	return &lineLink{
 		client: &http.Client{Transport: transport, Timeout: patience},
-		url:    "https://" + edge.Influx + "/api/v2/write", token: farm.Token, turbine: turbine,
+		url:    "https://" + edge.Influx + "/api/v2/write?bucket=" + g.name, token: g.farm.Token, turbine: g.turbine.Number,
 	}
 }
 

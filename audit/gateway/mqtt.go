@@ -15,8 +15,8 @@ import (
 	"github.com/windsnap/windsnap/audit/record"
 )
 
-// mqtt is an MQTT 5 connection with one request under way at a time. It works on bare
-// packets, since the audit must see each answer, pings included.
+// mqtt is an MQTT 5 connection that works on bare packets,
+// since the audit must see each answer, pings included.
 type mqtt struct {
 	gateway *gateway
 	edge    *cluster.Machine
@@ -35,7 +35,7 @@ func (c *mqtt) connect(ctx context.Context) error {
 	}
 	c.conn = conn
 	answer, err := c.ask(&packets.Connect{
-		ProtocolName: "MQTT", ProtocolVersion: 5, ClientID: fmt.Sprint("audit-", c.gateway.turbine.Number), CleanStart: true, KeepAlive: 60,
+		ProtocolName: "MQTT", ProtocolVersion: 5, ClientID: c.gateway.name, CleanStart: true, KeepAlive: 60,
 		UsernameFlag: true, Username: "gateway", PasswordFlag: true, Password: []byte(c.gateway.farm.Token), Properties: &packets.Properties{},
 	}, packets.CONNACK)
 	if err != nil {
@@ -57,12 +57,17 @@ func (c *mqtt) write(packet io.WriterTo) error {
 
 // ask writes a packet, and reads up to the next one of the wanted type.
 func (c *mqtt) ask(packet io.WriterTo, want byte) (packets.Packet, error) {
-	err := c.write(packet)
-	for err == nil {
-		var answer *packets.ControlPacket
-		answer, err = packets.ReadPacket(c.conn)
+	if err := c.write(packet); err != nil {
+		return nil, err
+	}
+	return c.await(want)
+}
+
+func (c *mqtt) await(want byte) (packets.Packet, error) {
+	for {
+		answer, err := packets.ReadPacket(c.conn)
 		if err != nil {
-			break
+			return nil, err
 		}
 		switch answer.Type {
 		case want:
@@ -71,7 +76,6 @@ func (c *mqtt) ask(packet io.WriterTo, want byte) (packets.Packet, error) {
 			c.commanded = true
 		}
 	}
-	return nil, err
 }
 
 func (c *mqtt) nextID() uint16 {
@@ -86,12 +90,25 @@ func (c *mqtt) publish(topic string, payload []byte) (refusal string, err error)
 	if err != nil {
 		return "", err
 	}
+	return refusalIn(answer), nil
+}
+
+func refusalIn(puback packets.Packet) string {
 	const firstRefusal = 0x80
-	ack := answer.(*packets.Puback)
+	ack := puback.(*packets.Puback)
 	if ack.ReasonCode < firstRefusal {
-		return "", nil
+		return ""
 	}
-	return fmt.Sprintf("PUBACK %#x %s", ack.ReasonCode, ack.Properties.ReasonString), nil
+	return fmt.Sprintf("PUBACK %#x %s", ack.ReasonCode, ack.Properties.ReasonString)
+}
+
+// connectForCommands connects, and subscribes to a topic.
+func (c *mqtt) connectForCommands(ctx context.Context, topic string) error {
+	if err := c.connect(ctx); err != nil {
+		return err
+	}
+	_, err := c.ask(&packets.Subscribe{PacketID: c.nextID(), Subscriptions: []packets.SubOptions{{Topic: topic}}, Properties: &packets.Properties{}}, packets.SUBACK)
+	return err
 }
 
 func (c *mqtt) close() {

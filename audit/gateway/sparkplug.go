@@ -41,36 +41,55 @@ type arrival struct {
 	by      record.Time
 }
 
-// sparkplugLink is a Sparkplug B edge node that stores and forwards: after each birth it
+// node writes a Sparkplug B edge node's payloads.
+type node struct {
+	source *gateway
+	latest *lastValues
+	seq    uint8
+}
+
+func (n *node) topic(verb string) string {
+	return fmt.Sprintf("spBv1.0/farm1/%s/WTG%d", verb, n.source.turbine.Number)
+}
+
+func (n *node) birth() []byte {
+	n.seq, n.source.births = 0, append(n.source.births, record.Now())
+	var metrics [][]byte
+	for _, m := range *n.latest {
+		metrics = append(metrics, appendBytes(n.encode(m, false), metricName, []byte(sensorName(m.Reading))))
+	}
+	return n.payload(metrics)
+}
+
+func (n *node) data(messages []*record.Message, isHistorical func(*record.Message) bool) []byte {
+	var metrics [][]byte
+	for _, m := range messages {
+		for _, r := range m.Readings {
+			metrics = append(metrics, n.encode(metric{r, m}, isHistorical(m)))
+		}
+	}
+	return n.payload(metrics)
+}
+
+// sparkplugLink is a node that stores and forwards: after each birth it
 // sends its backlog as historical values, oldest first.
 type sparkplugLink struct {
 	*mqtt
+	node
 	acknowledged bool // It sends at QoS 1.
-	latest       *lastValues
-	seq          uint8
 	arrivals     []arrival
-}
-
-func (l *sparkplugLink) topic(verb string) string {
-	return fmt.Sprintf("spBv1.0/farm1/%s/WTG%d", verb, l.gateway.turbine.Number)
 }
 
 func (l *sparkplugLink) deliver(ctx context.Context, messages []*record.Message) ([]*record.Message, string, error) {
 	if err := l.beBorn(ctx); err != nil {
 		return nil, "", err
 	}
-	var metrics [][]byte
-	for _, m := range messages {
-		for _, r := range m.Readings {
-			metrics = append(metrics, l.encode(metric{r, m}, l.isBacklog(m)))
-		}
-	}
 	if l.acknowledged {
-		refusal, err := l.publish(l.topic("NDATA"), l.payload(metrics))
+		refusal, err := l.publish(l.topic("NDATA"), l.data(messages, l.isBacklog))
 		return messages, refusal, err
 	}
-	if len(metrics) > 0 {
-		if err := l.post("NDATA", metrics); err != nil {
+	if len(messages) > 0 {
+		if err := l.post("NDATA", l.data(messages, l.isBacklog)); err != nil {
 			return nil, "", err
 		}
 	}
@@ -101,27 +120,18 @@ func (l *sparkplugLink) beBorn(ctx context.Context) error {
 		return nil
 	}
 	if l.conn == nil {
-		if err := l.connect(ctx); err != nil {
-			return err
-		}
-		commands := []packets.SubOptions{{Topic: l.topic("NCMD")}}
-		if _, err := l.ask(&packets.Subscribe{PacketID: l.nextID(), Subscriptions: commands, Properties: &packets.Properties{}}, packets.SUBACK); err != nil {
+		if err := l.connectForCommands(ctx, l.topic("NCMD")); err != nil {
 			return err
 		}
 	}
 	l.commanded = false
-	l.seq = 0
-	var metrics [][]byte
-	for _, m := range *l.latest {
-		metrics = append(metrics, appendBytes(l.encode(m, false), metricName, []byte(sensorName(m.Reading))))
-	}
 	noteSend(l.edge.Name, (*l.latest)[0].message)
-	return l.post("NBIRTH", metrics)
+	return l.post("NBIRTH", l.birth())
 }
 
 // post publishes at QoS 0.
-func (l *sparkplugLink) post(verb string, metrics [][]byte) error {
-	return l.write(&packets.Publish{Topic: l.topic(verb), Payload: l.payload(metrics), Properties: &packets.Properties{}})
+func (l *sparkplugLink) post(verb string, payload []byte) error {
+	return l.write(&packets.Publish{Topic: l.topic(verb), Payload: payload, Properties: &packets.Properties{}})
 }
 
 // Field numbers and data types of Sparkplug B's protobuf schema.
@@ -135,18 +145,18 @@ const (
 
 var qualityCodes = map[uint8]uint64{record.Bad: 0, record.Uncertain: 500}
 
-func (l *sparkplugLink) payload(metrics [][]byte) []byte {
-	b := appendNumber(nil, payloadTime, uint64(l.gateway.now()/record.Millisecond))
+func (n *node) payload(metrics [][]byte) []byte {
+	b := appendNumber(nil, payloadTime, uint64(n.source.now()/record.Millisecond))
 	for _, m := range metrics {
 		b = appendBytes(b, payloadMetric, m)
 	}
-	b = appendNumber(b, payloadSeq, uint64(l.seq))
-	l.seq++
+	b = appendNumber(b, payloadSeq, uint64(n.seq))
+	n.seq++
 	return b
 }
 
-func (l *sparkplugLink) encode(m metric, historical bool) []byte {
-	b := appendNumber(nil, metricAlias, uint64(l.latest.alias(m.Reading)+1))
+func (n *node) encode(m metric, historical bool) []byte {
+	b := appendNumber(nil, metricAlias, uint64(n.latest.alias(m.Reading)+1))
 	b = appendNumber(b, metricTime, uint64(m.message.Time/record.Millisecond))
 	b = appendNumber(b, metricType, typeDouble)
 	if historical {

@@ -11,6 +11,8 @@ import (
 	"fmt"
 	"os"
 	"time"
+
+	"github.com/windsnap/windsnap/api"
 )
 
 // Time is nanoseconds since 1970, on the one clock that the audit and the cluster share.
@@ -69,6 +71,11 @@ type Record struct {
 	// Lists has each headquarters machine's alerts at End, and AfterCrash the same once
 	// every machine had been killed and all but one restarted.
 	Lists, AfterCrash []List
+
+	// These are set if the run asked for them.
+	Features *Features         `json:",omitempty"`
+	Events   []api.EventLog    `json:",omitempty"` // Each headquarters machine's.
+	Settings *api.FarmSettings `json:",omitempty"` // Once the farm had had time for a change.
 }
 
 // Kind is a set of like sensors.
@@ -104,6 +111,7 @@ type Rule struct {
 	Saves      []string // Other kinds of the alert's turbine.
 	Storm      bool
 	Polled     bool // It reads the Devices.
+	Records    bool // It takes a snapshot in place of each alert.
 }
 
 // The protocols. Sparkplug's own choice is QoS 0, which has no acknowledgement.
@@ -126,6 +134,8 @@ type Gateway struct {
 	// Skew is how far its clock is ahead.
 	Skew     Time
 	Messages []*Message // By rising time.
+	// Births has when its Sparkplug node made each.
+	Births []Time `json:",omitempty"`
 }
 
 // Message is the readings of one instant, and what became of them.
@@ -139,6 +149,16 @@ type Message struct {
 	Taken   Time   `json:",omitempty"`
 	TakenBy string `json:",omitempty"`
 	Refusal string `json:",omitempty"`
+	// Twin is the copy that was taken later or never, if the gateway sends to two edges.
+	Twin *Message `json:",omitempty"`
+}
+
+// FirstSent is when either copy was first sent. One must have been.
+func (m *Message) FirstSent() Time {
+	if m.Twin != nil && len(m.Twin.Sends) > 0 {
+		return min(m.Sends[0].At, m.Twin.Sends[0].At)
+	}
+	return m.Sends[0].At
 }
 
 // Send is one attempt. On the batch protocol the client library makes the attempts,
@@ -178,17 +198,19 @@ type Reading struct {
 
 // The types of Fault.
 const (
-	Kill       = "kill"
-	Pause      = "pause"
-	CutOff     = "cut-off"
-	Wipe       = "wipe"
-	Starve     = "starve" // Frozen for most of each second.
-	SlowDisk   = "slow-disk"
-	LinkDown   = "link-down"
-	NoMarkers  = "no-markers" // Of Turbine's Component, on every edge.
-	GatewayCut = "gateway-cut-off"
-	Silence    = "source-silent"
-	Reboot     = "source-reboot" // A silence that also loses the gateway's buffer.
+	Kill        = "kill"
+	Pause       = "pause"
+	CutOff      = "cut-off"
+	Wipe        = "wipe"
+	Starve      = "starve" // Frozen for most of each second.
+	Crawl       = "crawl"  // Given only a small part of a core.
+	SlowDisk    = "slow-disk"
+	LinkDown    = "link-down"
+	NoMarkers   = "no-markers"   // Of Turbine's Component, on every edge.
+	NewSettings = "new-settings" // Each edge restarts for them, when the farm chooses.
+	GatewayCut  = "gateway-cut-off"
+	Silence     = "source-silent"
+	Reboot      = "source-reboot" // A silence that also loses the gateway's buffer.
 )
 
 // Fault is something that the audit did to the system.
@@ -198,8 +220,9 @@ type Fault struct {
 	Turbine   int      `json:",omitempty"`
 	Component string   `json:",omitempty"`
 	// Power says that a Kill was a loss of power, which drops unsynced writes.
-	Power    bool `json:",omitempty"`
-	From, To Time // To is zero for a machine that never returns.
+	Power    bool    `json:",omitempty"`
+	Cores    float64 `json:",omitempty"` // What a Crawl leaves each machine.
+	From, To Time    // To is zero for a machine that never returns.
 }
 
 // Save writes the record as gzipped JSON.

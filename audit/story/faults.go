@@ -13,6 +13,7 @@ type Fault struct {
 	Turbine   int
 	Component string
 	Power     bool
+	Cores     float64
 	Span
 }
 
@@ -27,13 +28,23 @@ func (s *Story) drawFaults(d dice) {
 		span := d.span(firstEpisode, firstEpisode+15*second, 330*second, 330*second)
 		s.Faults = []Fault{{Type: record.Kill, Machines: d.edges(3), Span: span}}
 		return
+	case "crawl":
+		s.drawCrawls(d)
+	case "settings":
+		change := d.span(firstFault, firstEpisode+10*second, 1, 1)
+		crawl := d.span(firstFault, lastFault-25*second, 10*second, 25*second)
+		s.Faults = []Fault{{Type: record.NewSettings, Span: change}, {Type: record.Crawl, Machines: d.edges(1), Cores: d.fewCores(), Span: crawl}}
+	default:
+		s.drawEdgeFaults(d)
 	}
-	s.drawEdgeFaults(d)
 	for _, span := range d.turns(firstEpisode, Length-5*second) {
 		fault := Fault{Type: record.LinkDown, Span: span}
 		if d.IntN(3) > 0 {
 			fault.Type = d.outage()
 			fault.Machines = []string{fmt.Sprint("hq-", d.between(1, HQMachines))}
+			if s.Name == "crawl" && d.IntN(2) == 0 {
+				fault.Type, fault.Cores = record.Crawl, d.fewCores()
+			}
 		}
 		s.Faults = append(s.Faults, fault)
 	}
@@ -66,6 +77,23 @@ func (s *Story) drawEdgeFaults(d dice) {
 	}
 	s.Faults = append(s.Faults, faults...)
 }
+
+// drawCrawls has edges crawl for long enough to lose their work. In half of those times, another fails too.
+func (s *Story) drawCrawls(d dice) {
+	for from := firstFault + d.IntN(8*second); from < lastFault; {
+		span := d.span(from, from, 10*second, 25*second)
+		crawling := []int{1, 1, 1, 2, 2, Edges - 1}[d.IntN(6)]
+		edges := d.edges(crawling + 1)
+		s.Faults = append(s.Faults, Fault{Type: record.Crawl, Machines: edges[:crawling], Cores: d.fewCores(), Span: span})
+		if d.IntN(2) == 0 {
+			within := d.span(span.From, span.To-7*second, 3*second, 7*second)
+			s.Faults = append(s.Faults, Fault{Type: d.outage(), Machines: edges[crawling:], Span: within})
+		}
+		from = span.To + d.between(6*second, 14*second)
+	}
+}
+
+func (d dice) fewCores() float64 { return float64(d.between(2, 12)) / 100 }
 
 func (d dice) edgeFault(story string) Fault {
 	switch story {

@@ -27,6 +27,7 @@ const (
 	Pump    = "brake pump"
 	Cell    = "cell voltage"
 	Coolant = "coolant temp"
+	Winding = "winding temp" // Only with Options.Features.
 	// Ballast is load: it goes through a rule at 100 Hz, and is neither recorded nor saved.
 	Ballast = "blade strain"
 )
@@ -37,8 +38,8 @@ const (
 )
 
 // SensorSheet is the catalogue's first half, with so many Ballast sensors on each storm turbine.
-func SensorSheet(ballast int) []byte {
-	return fmt.Appendf(nil, `name,component,count,unit,hz,min,max,kind,models,on change,node,register,register type
+func (s *Story) SensorSheet(ballast int) []byte {
+	sheet := fmt.Appendf(nil, `name,component,count,unit,hz,min,max,kind,models,on change,node,register,register type
 oil temp,gearbox,1,°C,10,-50,200,,plain,,ns=1;s=oil temp {n},,
 bearing temp,gearbox,2,°C,10,-50,200,,plain,,ns=1;s=bearing temp {n},,
 nacelle temp,nacelle,1,°C,10,-50,200,,plain,,ns=1;s=nacelle temp {n},,
@@ -51,6 +52,10 @@ cell voltage,converter,%d,V,10,0,1000,,storm,,,,
 blade strain,blades,%d,,100,-1000,1000,,storm,,,,
 coolant temp,generator,1,°C,10,-50,200,,polled,,,holding 0,float64
 `, cellsOnTurbine, ballast)
+	if s.Features {
+		sheet = append(sheet, "winding temp,generator,1,°C,10,-50,200,,plain,,ns=1;s=winding temp {n},,\n"...)
+	}
+	return sheet
 }
 
 // Controllers gives an address to each turbine that the edges read.
@@ -86,8 +91,8 @@ func (s *Story) LayoutSheet(controllers map[int]string) []byte {
 	return sheet
 }
 
-// Rules returns the rules of every story.
-func Rules() []record.Rule {
+// Rules returns the rules of every story with those options.
+func (o Options) Rules() []record.Rule {
 	const second = record.Second
 	rules := []record.Rule{
 		{
@@ -132,6 +137,15 @@ func Rules() []record.Rule {
 			Name: "polled", Text: "read coolant temp | alert if above 95",
 			Reads: Coolant, Limit: 95, Severity: "alert", Polled: true,
 		},
+	}
+	if o.Features {
+		rules = append(rules, record.Rule{
+			Name: "slow", Text: "read winding temp | alert if above 120 for 35s",
+			Reads: Winding, Limit: 120, Hold: 35 * second, Severity: "alert", Saves: []string{Rotor},
+		}, record.Rule{
+			Name: "recording", Text: "read oil temp | record if above 95",
+			Reads: Oil, Limit: 95, Records: true,
+		})
 	}
 	for i := range rules {
 		rule := &rules[i]

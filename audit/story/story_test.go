@@ -9,7 +9,7 @@ import (
 
 func TestASeedFixesItsStory(t *testing.T) {
 	draw := func(seed uint64) *Story {
-		s, err := Draw(seed, "mixed", false)
+		s, err := Draw(seed, "mixed", Options{})
 		if err != nil {
 			t.Fatal(err)
 		}
@@ -23,7 +23,7 @@ func TestASeedFixesItsStory(t *testing.T) {
 // The checker allows no lost sample. That is fair only while a copy of everything survives.
 func TestNoStoryLosesTwoDisks(t *testing.T) {
 	for seed := range uint64(2000) {
-		s, err := Draw(seed, "", false)
+		s, err := Draw(seed, "", Options{})
 		if err != nil {
 			t.Fatal(err)
 		}

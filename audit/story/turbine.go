@@ -12,6 +12,7 @@ type Turbine struct {
 	Number   int
 	Protocol string
 	Storm    bool
+	Twin     bool        // It sends everything to two edges.
 	Phase    record.Time // How long after each tick it samples.
 	Skew     record.Time // How far its clock is ahead.
 
@@ -52,6 +53,15 @@ func (t *Turbine) drawEpisodes(d dice, dips []Span) {
 	}
 }
 
+// drawSlowFault has the winding hot until after its alert's window or, following a silence, for less.
+func (t *Turbine) drawSlowFault(d dice) {
+	span := d.span(firstEpisode-5*second, firstEpisode+5*second, 70*second, 80*second)
+	if t.Silent.To != 0 {
+		span = d.span(t.Silent.To+second, t.Silent.To+2*second, 40*second, 45*second)
+	}
+	t.episodes[Winding] = []Span{span}
+}
+
 // episodes draws spans that are far enough apart for each alert to clear. None is open as
 // a silence begins, since the docs don't say to the tick when a value then goes stale.
 func (d dice) episodes(shortest, longest int, silence Span) []Span {
@@ -82,7 +92,7 @@ type level struct {
 var (
 	periodic = []level{
 		{Oil, 1, 60, 100}, {Bearing, 1, 70, 120}, {Bearing, 2, 74, 110}, {Nacelle, 1, 30, 80},
-		{Brake, 1, 40, 130}, {Rotor, 1, 12, 12}, {Power, 1, 1000, 100},
+		{Brake, 1, 40, 130}, {Rotor, 1, 12, 12}, {Power, 1, 1000, 100}, {Winding, 1, 90, 130},
 	}
 	switches = []level{{Door, 1, 0, 1}, {Pump, 1, 1, 0}}
 	cells    = level{Cell, 0, 690, 300}
@@ -106,6 +116,9 @@ func (t *Turbine) Readings(tick int) []record.Reading {
 	}
 	var readings []record.Reading
 	for _, l := range periodic {
+		if l.kind == Winding && t.episodes[Winding] == nil {
+			continue
+		}
 		// Three decimals make neighbours differ, and most don't fit a float32.
 		thousandths := 1000*t.value(l, tick) + noise.IntN(1000)
 		reading := record.Reading{Kind: l.kind, Sensor: l.sensor, Value: float64(thousandths) / 1000}

@@ -4,9 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
-	"maps"
 	"os"
-	"slices"
 	"strconv"
 	"strings"
 	"time"
@@ -16,7 +14,6 @@ import (
 	"github.com/windsnap/windsnap/api"
 	"github.com/windsnap/windsnap/client"
 	"github.com/windsnap/windsnap/internal/catalog"
-	"github.com/windsnap/windsnap/internal/trend"
 	"github.com/windsnap/windsnap/internal/trend/scada"
 )
 
@@ -53,164 +50,75 @@ func trendsExport() *cobra.Command {
 	return cmd
 }
 
-// trendImport is one run of "trends import".
-type trendImport struct {
-	*Session
-	options        scada.Options
-	cat            *catalog.Catalog
-	dryRun, remove bool
-	unmatched      map[string]string // Those of --column that no file has had yet.
-	waiting        []api.TrendRow
-	done           api.TrendsImported
-}
-
 func trendsImport() *cobra.Command {
-	var job trendImport
+	var job scada.Import
 	var columns []string
 	var stamps string
-	cmd := Command("import FILE...", "Add the ten-minute values that a SCADA system has exported as CSV", cobra.MinimumNArgs(1), func(s *Session) error {
-		if job.Session, job.options.StampedAtEnd = s, stamps == "end"; stamps != "start" && stamps != "end" {
+	var dryRun bool
+	cmd := Command("import FILE...", "Add the ten-minute values that a SCADA system has exported as CSV", cobra.MinimumNArgs(1), func(s *Session) (err error) {
+		if job.StampedAtEnd = stamps == "end"; stamps != "start" && stamps != "end" {
 			return fmt.Errorf("--stamps is start or end, not %q", stamps)
 		}
-		cat, err := s.Catalog(s.Ctx)
-		if err != nil {
-			return err
-		}
-		job.cat, job.options.Columns = cat, map[string]string{}
+		job.Columns = map[string]string{}
 		for _, pair := range columns {
 			name, sensor, ok := strings.Cut(pair, "=")
-			if job.options.Columns[name] = sensor; !ok || sensor != "" && len(cat.Names().Find(sensor)) == 0 {
+			if job.Columns[name] = sensor; !ok {
 				return fmt.Errorf(`--column takes the file's name, = and a sensor of the catalogue, such as "GBoxOil=gearbox oil temp"; not %q`, pair)
 			}
 		}
-		return job.run()
+		for _, path := range s.Args {
+			job.Files = append(job.Files, scada.Source{Name: path, Open: func() (io.ReadCloser, error) { return os.Open(path) }})
+		}
+		if err := s.checkTrendFiles(&job); err != nil || dryRun {
+			return err
+		}
+		done, err := job.Store(s.Ctx, s.ImportTrends)
+		return s.show(done, err, func() {
+			s.say("%s %s.", map[bool]string{false: "Imported", true: "Removed"}[job.Remove], api.Count(done.Stored, "value"))
+			if done.Measured > 0 {
+				s.say("Left %s as windsnap has measured them.", api.Count(done.Measured, "value"))
+			}
+		})
 	})
 	cmd.Example = "  windsnap trends import scada-2025.csv --farm 1 --zone Europe/Berlin --dry-run"
 	flags := cmd.Flags()
-	flags.IntVar(&job.options.Farm, "farm", 0, "the farm that the files are of")
-	flags.StringVar(&job.options.Turbine, "turbine", "", "the turbine's `number` or name, if no column has it")
+	flags.IntVar(&job.Farm, "farm", 0, "the farm that the files are of")
+	flags.StringVar(&job.Turbine, "turbine", "", "the turbine's `number` or name, if no column has it")
 	flags.StringVar(&stamps, "stamps", "start", "whether a row's time is the start or the end of its ten minutes")
 	flags.StringArrayVar(&columns, "column", nil, "`NAME=SENSOR` for a name that the catalogue lacks; NAME= leaves it out")
-	flags.StringVar(&job.options.Zone, "zone", "", "the time `zone` of dates that name none, such as Europe/Berlin; UTC by default")
-	flags.StringVar(&job.options.Dates, "dates", "", "day-first or month-first, if the file leaves that in doubt")
-	flags.StringVar(&job.options.Decimal, "decimal", "", "point or comma, if the file leaves that in doubt")
-	flags.BoolVar(&job.dryRun, "dry-run", false, "check the files, and change nothing")
-	flags.BoolVar(&job.remove, "remove", false, "take away what importing the files with these options has added")
+	flags.StringVar(&job.Zone, "zone", "", "the time `zone` of dates that name none, such as Europe/Berlin; UTC by default")
+	flags.StringVar(&job.Dates, "dates", "", "day-first or month-first, if the file leaves that in doubt")
+	flags.StringVar(&job.Decimal, "decimal", "", "point or comma, if the file leaves that in doubt")
+	flags.BoolVar(&dryRun, "dry-run", false, "check the files, and change nothing")
+	flags.BoolVar(&job.Remove, "remove", false, "take away what importing the files with these options has added")
 	return cmd
 }
 
-// run reads all the files through before it sends anything, so that a fault in one changes nothing.
-func (job *trendImport) run() error {
-	retention, err := job.Retention(job.Ctx)
-	job.options.Seen, job.options.Unchecked, job.unmatched = scada.Seen{}, job.remove, maps.Clone(job.options.Columns)
-	for i := 0; i < len(job.Args) && err == nil; i++ {
-		err = job.check(job.Args[i], retention.TrendDays)
-	}
-	if err == nil && len(job.unmatched) > 0 {
-		err = fmt.Errorf("--column names what no file has: %s", catalog.SomeOf(slices.Sorted(maps.Keys(job.unmatched))))
-	}
-	if err != nil || job.dryRun {
+// checkTrendFiles says what each file has, and what will be left out of it.
+func (s *Session) checkTrendFiles(job *scada.Import) (err error) {
+	if job.Catalog, err = s.Catalog(s.Ctx); err != nil {
 		return err
 	}
-	clear(job.options.Seen)
-	for _, path := range job.Args {
-		if _, err := job.read(path, job.add); err != nil {
-			return err
-		}
-	}
-	err = job.send()
-	return job.show(job.done, err, func() {
-		job.say("%s %s.", map[bool]string{false: "Imported", true: "Removed"}[job.remove], api.Count(job.done.Stored, "value"))
-		if job.done.Measured > 0 {
-			job.say("Left %s as windsnap has measured them.", api.Count(job.done.Measured, "value"))
-		}
-	})
-}
-
-func (job *trendImport) read(path string, visit func(api.TrendRow, trend.Value) error) (*scada.File, error) {
-	in, err := os.Open(path)
-	if err != nil {
-		return nil, err
-	}
-	defer in.Close()
-	file, err := scada.Open(in, job.cat, job.options)
-	if err == nil {
-		err = file.Each(visit)
-	}
-	if err != nil {
-		return nil, fmt.Errorf("%s: %w", path, err)
-	}
-	return file, nil
-}
-
-func (job *trendImport) check(path string, keptDays *int) error {
-	values, sensors, turbines := 0, map[string]bool{}, map[[2]int]bool{}
-	var first, last api.Time
-	file, err := job.read(path, func(r api.TrendRow, _ trend.Value) error {
-		if values++; values == 1 {
-			first = r.Time
-		}
-		first, last, sensors[r.Sensor], turbines[[2]int{r.Farm, r.Turbine}] = min(first, r.Time), max(last, r.Time), true, true
-		return job.Ctx.Err()
-	})
+	retention, err := s.Retention(s.Ctx)
 	if err != nil {
 		return err
+	} else if retention.TrendDays != nil {
+		job.KeptDays = *retention.TrendDays
 	}
-	maps.DeleteFunc(job.unmatched, func(name, _ string) bool { return file.Renamed[name] })
-	job.notePassedOver(path, file)
-	switch {
-	case values == 0 && file.Repeated > 0:
-		return nil
-	case values == 0:
-		return fmt.Errorf("%s has no values", path)
-	case time.Since(last.UTC()) < time.Duration(trend.Step):
-		return fmt.Errorf("%s has ten minutes from %s, which are not over: check --zone and --stamps", path, when(last))
-	case keptDays != nil && *keptDays > 0 && first.UTC().AddDate(0, 0, *keptDays).Before(time.Now()):
-		return fmt.Errorf(`%s begins at %s, and trends are kept for %d days: lengthen that with "windsnap trends keep"`, path, when(first), *keptDays)
-	}
-	job.note("%s has %s of %s on %s, from %s to %s.", path, api.Count(values, "value"), api.Count(len(sensors), "sensor"),
-		api.Count(len(turbines), "turbine"), when(first), when(last+api.Time(trend.Step)))
-	if len(file.LeftOut) > 0 {
-		job.note("It has %s left out, for naming no sensor: %s.", api.Count(len(file.LeftOut), "column"), catalog.SomeOf(file.LeftOut))
-	}
-	return nil
-}
-
-func (job *trendImport) notePassedOver(path string, file *scada.File) {
-	note := func(count int, why string) {
-		if count > 0 {
-			job.note("%s has %s left out, %s.", path, api.Count(count, "value"), why)
+	files, err := job.Check(s.Ctx)
+	for _, f := range files {
+		for _, said := range append(f.Notes, f.Odd...) {
+			s.note("%s: %s", f.Name, said)
+		}
+		if f.Values > 0 {
+			s.note("%s has %s of %s on %s, from %s to %s.", f.Name, api.Count(f.Values, "value"), api.Count(len(f.Sensors), "sensor"),
+				api.Count(f.Turbines, "turbine"), when(f.Since), when(f.Until))
+		}
+		if f.Values > 0 && len(f.LeftOut) > 0 {
+			s.note("It has %s left out, for naming no sensor: %s.", api.Count(len(f.LeftOut), "column"), catalog.SomeOf(f.LeftOut))
 		}
 	}
-	for _, said := range file.Notes() {
-		job.note("%s: %s", path, said)
-	}
-	note(file.Impossible, fmt.Sprint("for being impossible. The first is in ", file.FirstImpossible))
-	note(file.Repeated, "for repeating an earlier line")
-}
-
-func (job *trendImport) add(r api.TrendRow, _ trend.Value) error {
-	if job.remove {
-		r.Mean = nil
-	}
-	// Each day costs headquarters its own syncs, so a request has few of them.
-	const longest = 32 * 24 * time.Hour
-	if n := len(job.waiting); n == api.MaxImportedRows || n > 1000 && time.Duration(r.Time-job.waiting[0].Time).Abs() > longest {
-		if err := job.send(); err != nil {
-			return err
-		}
-	}
-	job.waiting = append(job.waiting, r)
-	return nil
-}
-
-func (job *trendImport) send() error {
-	done, err := job.ImportTrends(job.Ctx, job.waiting)
-	if err != nil {
-		return fmt.Errorf("the import stopped after %s, and is safe to run again: %w", api.Count(job.done.Stored, "value"), err)
-	}
-	job.waiting, job.done.Stored, job.done.Measured = job.waiting[:0], job.done.Stored+done.Stored, job.done.Measured+done.Measured
-	return nil
+	return err
 }
 
 func trendsKeep() *cobra.Command {

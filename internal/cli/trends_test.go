@@ -1,6 +1,7 @@
 package cli_test
 
 import (
+	"fmt"
 	"strings"
 	"testing"
 	"time"
@@ -23,6 +24,12 @@ func TestTrends(t *testing.T) {
 	sh.run(importing+",other.csv", "error:", "other.csv: line 2", "another value")
 	sh.write("holes.csv", "time,WTG,P,quality\n"+day+" 00:20,2,-9999,good\n"+day+" 00:30,2,5,bad\n"+day+" 00:40,2,5,good\n")
 	sh.run(importing+",holes.csv,--dry-run", "was read as a quality", "bad or uncertain quality there: 1.", "1 value left out, for being impossible", "-9999")
+	odd := "time,WTG,P\n" + day + " 02:03,2,5\n"
+	for turbine := range 12 {
+		odd += fmt.Sprintf("%s 01:%d0,%d,5\n", day, turbine%6, 1+turbine/6)
+	}
+	sh.write("odd.csv", odd)
+	sh.run(importing+",odd.csv,--dry-run", "1 odd line left out", `odd.csv: line 2, column "time"`, "odd.csv has 12 values")
 	isEmpty("a faulty file and a dry run")
 	sh.run(importing, "Imported 1 value")
 	sh.run(exporting, day+"T00:00:00.000000000Z,1,2,power,kW,5.5,,7,,,true")

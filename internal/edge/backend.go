@@ -94,12 +94,20 @@ func (b backend) Probe(ctx context.Context, farmID, rule, turbine int) ([]record
 // awaitLedger keeps a machine that has restarted from showing an alert in an older state
 // than it has shown before. Only a farm with no quorum answers from its disk alone.
 func (b backend) awaitLedger(ctx context.Context) error {
-	for !b.replica.current.Load() && b.maySoonCatchUp() {
+	for b.IsStarting() {
 		if !chans.Sleep(ctx, mesh.Beat/4) {
 			return ctx.Err()
 		}
 	}
 	return nil
+}
+
+// IsStarting implements model.Starter.
+func (b backend) IsStarting() bool { return !b.replica.current.Load() && b.maySoonCatchUp() }
+
+// IsNew implements model.Starter.
+func (b backend) IsNew(a *model.Alert) bool {
+	return a.Time > sample.Time(b.replica.shownThrough.Load())
 }
 
 func (b backend) maySoonCatchUp() bool {

@@ -185,6 +185,7 @@ func start(opts Options, own *farmSettings) (*Edge, error) {
 	}
 	e.mesh.Gauges = mesh.Gauges{Sync: e.ledger.SyncTime, ProcessorTime: opts.Used}
 	e.replica.showOld()
+	e.replica.noteStart(e.started)
 	e.loadEarlyAccounts()
 	if err := e.notices.load(); err != nil {
 		return nil, errors.Join(err, e.Close())

@@ -2,6 +2,7 @@ package edge
 
 import (
 	"context"
+	"errors"
 
 	"github.com/windsnap/windsnap/internal/edge/mesh"
 	"github.com/windsnap/windsnap/internal/edge/presence"
@@ -46,6 +47,7 @@ type uplinkFarm struct {
 	*Edge
 	scout *mesh.Method[int, struct{}]
 	brief *mesh.Method[uplink.Briefing, uplink.Readiness]
+	knows *mesh.Method[[]state.Notice, []bool]
 }
 
 func newUplink(e *Edge) *uplink.Uplink {
@@ -53,10 +55,11 @@ func newUplink(e *Edge) *uplink.Uplink {
 		return struct{}{}, e.uplink.Scout(ctx, round)
 	})
 	brief := mesh.NewMethod(e.mesh, mesh.Brief, func(_ context.Context, b uplink.Briefing) (uplink.Readiness, error) { return e.uplink.Briefed(b), nil })
+	knows := mesh.NewMethod(e.mesh, mesh.Knows, func(_ context.Context, offered []state.Notice) ([]bool, error) { return e.uplink.Knows(offered), nil })
 	set := e.opts.Settings
 	return uplink.New(uplink.Options{
 		Self: e.name, HQ: set.HQ, Standby: set.Standby, MaxBits: set.LinkMbps * 1e6, Copies: uplink.Copies(set.LinkCopies),
-		Dial: overLinks(&set, e.opts.Dial), Farm: uplinkFarm{e, scout, brief}, Log: e.opts.Log, Trends: e.tradeTrends, Heard: e.hearConfig,
+		Dial: overLinks(&set, e.opts.Dial), Farm: uplinkFarm{e, scout, brief, knows}, Log: e.opts.Log, Trends: e.tradeTrends, Heard: e.hearConfig,
 		Accounts: e.latestAccounts, Upgrades: e.attachUpdater(),
 	})
 }
@@ -81,11 +84,21 @@ func (f uplinkFarm) Brief(ctx context.Context, fellow string, b uplink.Briefing)
 	return f.brief.Call(ctx, fellow, b)
 }
 
+func (f uplinkFarm) AskKnows(ctx context.Context, edge string, offered []state.Notice) ([]bool, error) {
+	knows, err := f.knows.Call(ctx, edge, offered)
+	if errors.Is(err, mesh.ErrUnknownCall) {
+		return nil, nil
+	}
+	return knows, err
+}
+
 func (f uplinkFarm) SetEager(eager bool) { f.ledger.SetEager(eager) }
 
 func (f uplinkFarm) HandOver(fellow string, evenIfSlow bool) { f.ledger.HandOver(fellow, evenIfSlow) }
 
 func (f uplinkFarm) Leader() string { return f.ledger.Leader() }
+
+func (f uplinkFarm) HearsLeader() bool { return f.mesh.HasHeard(f.ledger.Leader(), mesh.Beat) }
 
 func (f uplinkFarm) Stranded() bool {
 	// Leaders that come and go may never commit a notice.

@@ -64,7 +64,7 @@ func (e *Edge) hasMissedAnImport() bool {
 	return !e.Led() && e.mesh.NewestCatalog() > e.table.Load().Catalog.Version
 }
 
-// runProofs has the ledger show, after each break in being led, that this edge has every change.
+// runProofs keeps having the ledger show that this edge has every change.
 func (e *Edge) runProofs(ctx context.Context) {
 	for beats := chans.Every(ctx, mesh.Beat); ; {
 		select {
@@ -72,10 +72,10 @@ func (e *Edge) runProofs(ctx context.Context) {
 			return
 		case <-beats:
 		}
-		if spell, must := e.presence.Unproved(); must {
+		if asked := time.Now(); e.presence.Unproved(asked) {
 			try, cancel := context.WithTimeout(ctx, presence.CurrentFor)
-			if asked := time.Now(); e.ledger.Barrier(try) == nil {
-				e.presence.Prove(spell, asked)
+			if e.ledger.Barrier(try) == nil {
+				e.presence.Prove(asked)
 			}
 			cancel()
 		}

@@ -7,6 +7,7 @@ import (
 	"slices"
 
 	"github.com/windsnap/windsnap/api"
+	"github.com/windsnap/windsnap/internal/catalog"
 	"github.com/windsnap/windsnap/internal/net/trust"
 )
 
@@ -60,7 +61,7 @@ type CaseTurbine struct {
 	ID   int
 	Name string
 	// Trends visits a kind's rows at a time, and says whether a rule reads that.
-	Trends   func(visit func(rows []api.TrendRow, isRead bool) error) error
+	Trends   func(visit func(kind *catalog.Kind, rows []api.TrendRow, isRead bool) error) error
 	Watching func() ([]Watching, error)
 }
 
@@ -165,8 +166,8 @@ func (j *CaseJob) writeTurbine(out *archive, page *casePage, turbine CaseTurbine
 	}
 	b.text(shown.File, func(w io.Writer) {
 		file := NewTrendFile(w, o, 0)
-		err = turbine.Trends(func(rows []api.TrendRow, isRead bool) error {
-			page.addTrend(&shown, rows, isRead)
+		err = turbine.Trends(func(kind *catalog.Kind, rows []api.TrendRow, isRead bool) error {
+			page.addTrend(&shown, kind, rows, isRead)
 			return file.Add(rows)
 		})
 		_ = file.Close()

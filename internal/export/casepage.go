@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"github.com/windsnap/windsnap/api"
+	"github.com/windsnap/windsnap/internal/catalog"
 	"github.com/windsnap/windsnap/internal/sample"
 )
 
@@ -113,7 +114,11 @@ func plotsOf(j *Job, m *Manifest) (plots []*plot, err error) {
 			if s.ID.Turbine != a.Turbine {
 				s.Name = fmt.Sprintf("turbine %d, %s", s.ID.Turbine, s.Name)
 			}
-			p.addSamples(p.newLine(s.Name), points, gaps.of(s.ID))
+			if s.ID.Step == 0 && j.Picture.Catalog.Kinds[s.ID.Kind].OnChange {
+				p.addChanges(p.newLine(s.Name), points, gaps.of(s.ID))
+			} else {
+				p.addSamples(p.newLine(s.Name), points, gaps.of(s.ID))
+			}
 		}
 		if p.secondsFrom(sample.Time(a.Time)); p.finish(limits) {
 			plots = append(plots, p)
@@ -134,13 +139,38 @@ func (p *plot) addSamples(l *line, points []sample.Point, gaps sample.Spans) {
 	}
 }
 
-// addTrend draws the means of one kind, with the case's alerts marked.
-func (page *casePage) addTrend(turbine *pageTurbine, rows []api.TrendRow, isRead bool) {
+// addChanges draws each value of a sensor that reports on change for as long as it stood: up to the next, a gap or the plot's end.
+func (p *plot) addChanges(l *line, points []sample.Point, gaps sample.Spans) {
+	for i, point := range points {
+		from, to := max(point.Time, p.span.From), p.span.To
+		if i+1 < len(points) {
+			to = min(to, points[i+1].Time)
+		}
+		gap := slices.IndexFunc(gaps, func(gap sample.Span) bool { return gap.To > point.Time && gap.From < to })
+		if gap >= 0 {
+			to = max(point.Time, gaps[gap].From)
+		}
+		isDrawn := point.IsGood() && (from < to || from == point.Time)
+		if isDrawn {
+			p.add(l, from, point.Value)
+			p.add(l, max(from, to), point.Value)
+		}
+		if !isDrawn || gap >= 0 {
+			p.add(l, to, math.NaN())
+		}
+	}
+}
+
+// addTrend draws the means of one kind, with the case's alerts marked. A code has none where it changed, so that has its highest.
+func (page *casePage) addTrend(turbine *pageTurbine, kind *catalog.Kind, rows []api.TrendRow, isRead bool) {
 	if turbine.IsDrawn = len(page.Turbines) < mostDrawnTurbines; !turbine.IsDrawn || len(rows) == 0 || !isRead && len(turbine.Plots) >= mostPlots {
 		return
 	}
 	const period = 10 * sample.Minute
-	p := &plot{Title: "Ten-minute means", Unit: rows[0].Unit, span: spanOf(page.Span)}
+	p := &plot{Title: kind.Name + ", ten-minute means", Unit: rows[0].Unit, span: spanOf(page.Span)}
+	if kind.IsCode() {
+		p.Title = kind.Name + ", the highest of each ten minutes"
+	}
 	lines, next := map[string]*line{}, map[string]sample.Time{}
 	for _, row := range rows {
 		l, isKnown := lines[row.Sensor]
@@ -151,16 +181,17 @@ func (page *casePage) addTrend(turbine *pageTurbine, rows []api.TrendRow, isRead
 			l = p.newLine(row.Sensor)
 			lines[row.Sensor] = l
 		}
-		if t := sample.Time(row.Time); l != nil && row.Mean != nil {
+		value := row.Mean
+		if kind.IsCode() {
+			value = cmp.Or(row.Max, row.Mean)
+		}
+		if t := sample.Time(row.Time); l != nil && value != nil {
 			if next[row.Sensor] != t {
 				p.add(l, t, math.NaN())
 			}
-			p.add(l, t, float64(*row.Mean))
+			p.add(l, t, float64(*value))
 			next[row.Sensor] = t + period
 		}
-	}
-	if len(p.Lines) == 1 {
-		p.Title = p.Lines[0].Name + ", ten-minute means"
 	}
 	for _, a := range page.Case.Alerts {
 		if a.Standing != api.Withdrawn && (a.Turbine == 0 || a.Turbine == turbine.ID) {
@@ -172,16 +203,19 @@ func (page *casePage) addTrend(turbine *pageTurbine, rows []api.TrendRow, isRead
 	}
 }
 
-// totalsOf says for how long each rule was in each state.
+// totalsOf says for how long each rule was in each state. Watching that has a proviso gives only a bound.
 func totalsOf(spans []Watching) (lines []string) {
 	for len(spans) > 0 {
-		rule, lengths := spans[0].Rule, map[string]time.Duration{}
+		rule, lengths, bounds := spans[0].Rule, map[string]time.Duration{}, map[string]string{}
 		for ; len(spans) > 0 && spans[0].Rule == rule; spans = spans[1:] {
 			lengths[spans[0].State] += time.Duration(spans[0].Through - spans[0].After)
+			if spans[0].State == IsWatching && spans[0].Reason != "" {
+				bounds[IsWatching], bounds[NotWatching] = "at most ", "at least "
+			}
 		}
 		text := fmt.Sprintf("Rule %d", rule)
 		for i, state := range []string{IsWatching, Partly, NotWatching, NotKnown} {
-			text += fmt.Sprintf("%c %s for %.2f h", ":,,,"[i], state, lengths[state].Hours())
+			text += fmt.Sprintf("%c %s for %s%.2f h", ":,,,"[i], state, bounds[state], lengths[state].Hours())
 		}
 		lines = append(lines, text+".")
 	}

@@ -81,7 +81,7 @@ func (p *plot) finish(limits []api.Limit) bool {
 	for _, limit := range limits {
 		low, high = min(low, float64(limit.Value)), max(high, float64(limit.Value))
 	}
-	margin := max((high-low)/20, math.Abs(high)/1e4, 1e-9)
+	margin := cmp.Or(max((high-low)/20, math.Abs(high)/1e4), 1)
 	if low, high = low-margin, high+margin; !finite(high - low) {
 		return false
 	}

@@ -239,7 +239,7 @@ func TestACaseSaysWhenItsRuleWasWatching(t *testing.T) {
 	start, cat := trend.PeriodOf(s.now)-20, s.backend.Config().Catalog
 	at := func(period int) sample.Time { return (start + trend.Period(period)).Start() }
 	var rows []trend.Row
-	for period, share := range []float64{1, 1, 1, 0.5, 0, 1, 1, 1, 1, 1, 1, 1, 1} {
+	for period, share := range []float64{1, 1, 1, 0.5, 0, 1, 1, 1, 1, 1, 1, 1, 1, 0, 1} {
 		row := trend.Row{Group: sample.Group{Turbine: 1}, Period: start + trend.Period(period), Version: 1 << 60, Stats: make([]trend.Stat, cat.Kinds[0].Count)}
 		for i := range row.Stats {
 			row.Stats[i] = trend.Stat{Mean: 60, Min: 59, Max: 61, Count: uint32(600 * cat.Kinds[0].Hz)}
@@ -249,6 +249,15 @@ func TestACaseSaysWhenItsRuleWasWatching(t *testing.T) {
 		}
 	}
 	must.Do(s.backend.Trends.Put(t.Context(), 1, trend.Chunks(rows)))
+	// Another turbine's rows show that those periods have arrived. None has of period 13, or of the gate's kind in 14.
+	for _, cell := range []trend.Cell{{Period: start + 4}, {Period: start + 12, Kind: 1}} {
+		peer := trend.Row{Group: sample.Group{Turbine: 2, Kind: cell.Kind}, Period: cell.Period, Version: 1 << 60, Stats: []trend.Stat{{Count: 1}}}
+		must.Do(s.backend.Trends.Put(t.Context(), 1, trend.Chunks([]trend.Row{peer})))
+	}
+	for kind := range sample.KindID(2) { // Imported ones show nothing of the link.
+		peer := trend.Row{Group: sample.Group{Turbine: 2, Kind: kind}, Period: start + 13, Version: 1, Stats: []trend.Stat{{Count: 1, Imported: true}}}
+		must.Do(s.backend.Trends.Put(t.Context(), 1, trend.Chunks([]trend.Row{peer})))
+	}
 	s.backend.With(func(state *webtest.State) {
 		change := state.History[0]
 		state.History = nil
@@ -274,7 +283,8 @@ func TestACaseSaysWhenItsRuleWasWatching(t *testing.T) {
 	}{
 		{0, "not watching: the rule had not"}, {1, "watching: "}, {3, "partly watching: some"}, {4, "not watching: the trends have no good sample"}, {5, "watching: "},
 		{6, "not watching: the rule was on trial"}, {7, "not watching: the rule left this turbine out"}, {8, "watching: "}, {9, "not known: the farm lost"},
-		{10, "watching: "}, {11, "not known: the farm does not report"}, {12, "not watching: the trends have no good sample of an input"}, {13, "not known: headquarters has no measured trends"},
+		{10, "watching: "}, {11, "not known: the farm does not report"}, {12, "not watching: the trends have no good sample of an input"},
+		{13, "not known: headquarters has no turbine's trends"}, {15, "not known: headquarters has no measured trends"},
 	}
 	if len(table) != len(want) {
 		t.Fatalf("got %q", table)

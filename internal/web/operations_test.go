@@ -1,6 +1,7 @@
 package web_test
 
 import (
+	"encoding/base64"
 	"time"
 
 	"github.com/windsnap/windsnap/api"
@@ -99,6 +100,7 @@ var operations = []operation{
 	{id: "deleteCase", route: "DELETE /cases/{case}", summary: "Delete a case that is not on hold, and its files", where: atHQ, path: "/cases/$openCase"},
 
 	{id: "importTrends", route: "POST /trends", summary: "Add ten-minute values from before windsnap", where: atHQ, takes: api.TrendImport{}, gives: api.TrendsImported{}, body: `{"rows":[{"time":"` + yesterday + `T00:10:00Z","farm":1,"turbine":1,"sensor":"power","mean":1500}]}`},
+	{id: "importTrendFile", route: "POST /trends/file", summary: "Add those of a SCADA system's CSV, or say what it has", where: atHQ, takes: api.TrendFileImport{}, gives: api.TrendFileImported{}, body: `{"name":"a.csv","farm":1,"data":"` + base64.StdEncoding.EncodeToString([]byte("time,turbine,power\n"+yesterday+" 00:20,1,900\n")) + `"}`},
 	{id: "listTrends", route: "GET /trends", summary: "Sensors' mean, extremes, deviation and count in each step of some time", query: "sensor farm turbine since until step format decimal", gives: api.Trends{}, path: "/trends?sensor=power"},
 	{id: "listEvents", route: "GET /events", summary: "Changes of turbines' codes, states and switches, newest first, and the times that may have had others", query: "farm turbine sensor except only code since until limit page format decimal", gives: api.EventLog{}},
 

@@ -25,3 +25,15 @@ func TestANameThatWasMadeFromATextFollowsItsLimit(t *testing.T) {
 		t.Errorf("they are named %q and %q", a, b)
 	}
 }
+
+func TestNewNamesThatDifferOnlyInCaseAreToldApart(t *testing.T) {
+	site := webtest.Serve(t, webtest.NewBackend(catalog.Reference(1, 1)), web.Options{})
+	const text = "read gearbox oil temp | alert if above 95"
+	req := api.ApplyRequest{Confirm: true, Rules: []api.NamedRule{{Name: "a", Text: text}, {Name: "b", Text: text}}}
+	must.Get(site.ApplyRules(t.Context(), req))
+	req.Rules[0].NewName, req.Rules[1].NewName = "Oil", "oil"
+	must.Get(site.ApplyRules(t.Context(), req))
+	if rules := must.Get(get[[]api.Rule](t, site, "/rules")); rules[0].Name != "Oil" || rules[1].Name != "oil (2)" {
+		t.Errorf("they are named %q and %q", rules[0].Name, rules[1].Name)
+	}
+}

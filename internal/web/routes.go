@@ -103,6 +103,7 @@ func (s *Server) routes() []Route {
 
 		{"GET " + api.Prefix + "/trends", api.Viewer, s.Stream(trends.Server{Core: s.Core}.List)},
 		s.v1("POST /trends", api.Admin, s.atHQ(trends.Server{Core: s.Core}.Import)),
+		{"POST " + api.Prefix + "/trends/file", api.Admin, s.Stream(trends.Server{Core: s.Core}.ImportFile)},
 		{"GET " + api.Prefix + "/events", api.Viewer, s.Stream(trends.Server{Core: s.Core}.Events)},
 
 		s.v1("GET /fleet", api.Viewer, s.fleet),

@@ -68,3 +68,9 @@ In `chaos`, 52 of the edges' 244 processor-seconds went on one list. A feed that
 It now searches them (`TestAReadFarBehindItsArrivalsGoesThroughOnlyItsOwn`). The overloaded run was not repeated.
 
 In `dips`, looks at field gateways' clocks took 24 of 174, and their watches 6. That share stayed level, and was left.
+
+## Among 200 farms
+
+Three small farms on a starved host [still lacked alerts and records](../two-hundred-farms.md#the-farms-that-fell-behind) nearly nine minutes after its processors came back. One cause is mended: closed connections went on waiting at the gate.
+
+**In 0.6.0 a farm can still collapse.** Three of [200 farms](../two-hundred-farms.md#the-farms-that-fell-behind) stayed minutes behind after their host was starved. A full farm in `slow-edge --twin` (seed 92012), on 11 cores in all, dropped seven edges after its leader had crawled, and had not recovered 40 s after the story. Neither was traced to its end, or has a test of its own.

@@ -26,7 +26,7 @@ The cores were idle 62% of the whole run.
 
 **Left.** Each edge and headquarters still keep a record for each alert, so the storm's own last alerts are late.
 
-On [separate machines](../fleet.md), three farms had storms of 6,030 at once. Of one farm's alerts, 1,395 then took 1.3 to 1.43 s to reach HQ. That may have another cause.
+On [separate machines](../fleet.md), three farms had storms of 6,030 at once. Of one farm's alerts, 1,395 then took 1.3 to 1.43 s to reach HQ. On 0.6.0 it was 256 alerts, and the cause was [the pace of HQ's store](../where-the-time-goes.md#what-stands-in-the-way-of-twice-the-limit).
 
 ## A profile
 

@@ -6,11 +6,32 @@ With "No wrong answer", what is left concerns only tests, cost or reach. Open on
 
 | Bug | What goes wrong | State |
 |---|---|---|
+| [reader-away](reader-away.md) | the time in which no edge reads a turbine is put down to its source | Open |
+| [seed-92002316](seed-92002316.md) | a reboot's gap is `not_dated` during a later backlog | Open |
+| [seed-92001189](seed-92001189.md) | an alert is late after starved edges lose their quorum | Open |
+| [seed-92000952](seed-92000952.md) | a step back of whole flushes, in a shuffled backlog, is dated one flush late | Open |
+| [seed-63100032](seed-63100032.md) | an alert is late if a clock steps back as an edge restarts | Open |
+| [seed-91001610](seed-91001610.md) | alerts resume just late after a blackout in which two edges have failed | Open |
+| [rare-words](rare-words.md) | a search for a rare word passes over every note | Open |
+| [stale-without](stale-without.md) | a confirmed alert names input as missing that the farm has | Mended in part |
+| [drawn-815](drawn-815.md) | a fast clock's samples are misdated near its step | Mended in part |
+| [twin-switch](twin-switch.md) | behind two bridges, a Sparkplug switch is unknown though no message is lost | Mended in part |
 | [starved-step](starved-step.md) | a clock's step back on starved edges is dated late | Open |
 | [rounded-slow](rounded-slow.md) | samples with rounded times are doubled, marked or left out | Mended, but for a limit |
-| [stale-tally](stale-tally.md) | health counts a message as parked that has been read | Open |
-| [rounded-twice](rounded-twice.md) | a twin's rounded samples count twice after a step back | Open |
-| [feed-after-blackout](feed-after-blackout.md) | a restarted edge's feed shows no notice while it waits for its ledger | Open |
+| [seed-91001664](seed-91001664.md) | a complete record gets its late samples only after 10 minutes | Mended |
+| [half-imported](half-imported.md) | a file passes its preview, and its import stops half way | Mended |
+| [seed-91000727](seed-91000727.md) | a record does not show an offset of just over a millisecond | Mended |
+| [crawling-all-clear](crawling-all-clear.md) | an edge that crawls reports no problem while it is seconds behind | Mended |
+| [history-before-birth](history-before-birth.md) | a Sparkplug birth is held against a value that history has replaced | Mended |
+| [empty-end](empty-end.md) | an edge crashes as it stands in for an end with no sample | Mended |
+| [stale-tally](stale-tally.md) | health counts a message as parked that has been read | Mended |
+| [twin-old-copy](twin-old-copy.md) | a twin's old copies hide a silence | Open |
+| [stale-away](stale-away.md) | a gap is put down to edges that have long been back | Open |
+| [rounded-overtaken](rounded-overtaken.md) | the rest of a rounded second leaves no hole if the next overtakes it | Open |
+| [rounded-twice](rounded-twice.md) | a twin's rounded samples count twice after a step back | Mended |
+| [seed-91000186](seed-91000186.md) | a birth's sample counts twice after a step back | Mended |
+| [slow-return](slow-return.md) | after a short blackout, an alert is raised only when slow disks recover | Open |
+| [feed-after-blackout](feed-after-blackout.md) | a restarted edge's feed shows no notice while it waits for its ledger | Mended in part |
 | [twin-one-time](twin-one-time.md) | a twin's samples of one time count twice | Mended, but for a limit |
 | [seed-62000064](seed-62000064.md) | a steady sensor's record lists no step of its clock | Check replaced |
 | [seed-71400045](seed-71400045.md) | three checks faulted answers that were right | Check replaced |
@@ -39,7 +60,7 @@ With "No wrong answer", what is left concerns only tests, cost or reach. Open on
 | [K64](K64.md) | a returning edge's alerts are late | Open |
 | [count-3](count-3.md) | a small farm judges for minutes after 38 s with no quorum | Open |
 | [K61](K61.md) | a storm of 60,000 alerts is seconds late | Open |
-| [late-not-dated](late-not-dated.md) | after starvation, a record is `not_dated` long after its slow clock is live | Open |
+| [late-not-dated](late-not-dated.md) | after starvation, a record is `not_dated` long after its slow clock is live | Mended |
 | [seed-71310986](seed-71310986.md) | a move revises a complete record only to mark its times | Open |
 | [seed-71310343](seed-71310343.md) | with no quorum, an edge with an old disk works alone | Open |
 | [seed-71310176](seed-71310176.md) | an hour's step back inside a backlog takes 10 s to date | Mended |
@@ -80,6 +101,7 @@ With "No wrong answer", what is left concerns only tests, cost or reach. Open on
 | [seed-71710180](seed-71710180.md) | an alert on old stamps is confirmed, and then withdrawn, when edges fail | Mended |
 | [K27](K27.md) | a `silent` alert is dated up to 2 s late on a clock that is slightly fast | Mended |
 | [chaos-silence](chaos-silence.md) | on an overloaded computer, the small `chaos` dates silences a second late | Mended |
+| [chaos-last-batches](chaos-last-batches.md) | a busy edge dropped the last batches of a gateway that had died | Mended |
 | [late-rule-silence](late-rule-silence.md) | the checker counted a silence from before its rule began | Mended |
 | [field-1](field-1.md) | a node's failure is dated at its last change | Mended |
 | [field-10](field-10.md) | a mail password with a mark is refused, or moves the webhook | Mended |
@@ -1002,6 +1024,6 @@ With "No wrong answer", what is left concerns only tests, cost or reach. Open on
 | [seed-74000408](seed-74000408.md) | an edge that has lost the lead and its successor send the same samples | Mended |
 | [seed-71322074](seed-71322074.md) | a span crosses the link again, in a story with a frozen edge | Mended |
 | [seed-63000023](seed-63000023.md) | a blackout joins the faults of a rule that also tests silence | Mended |
-| [seed-63000126](seed-63000126.md) | a gap of a source is put down to a dead edge | Mended |
-| [seed-62004019](seed-62004019.md) | a chattering state lost its samples after a step back | Mended |
+| [seed-63000126](seed-63000126.md) | a gap of a source is put down to a dead edge | Mended in part |
+| [seed-62004019](seed-62004019.md) | a chattering state lost its samples after a step back | Mended, but for a limit |
 | [seed-63000001](seed-63000001.md) | a check faults `not_dated` after a resend behind a birth | Check replaced |

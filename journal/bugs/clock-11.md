@@ -20,9 +20,12 @@ In one world the clock has stepped back 40 s, and promise 7 wants an alert of 54
 Up to the next flush the input is the same, so any answer by 56 s breaks a promise in one of them. The same holds through an outage, and through a backlog, until that ends.
 
 So the farm shows at once what is true in both: a provisional alert at the stamps' time, with `unverified` times. It is withdrawn, and raised at its true time, once the clock has shown itself.
-A rule that looks back may have no such alert, if the first run's samples lie among the second's.
+A rule that looks back may have no such alert, if the first run's samples lie among the second's. Nor has a rule that is younger than the stamps.
+So in seed 92000079, where a clock steps back an hour 1.5 s before an outage of 70 s, nothing is shown until that ends. A story like it had the provisional alert when its rule was over an hour old.
 
 The same goes for a flush with under 0.5 s of the second run ([seed-71323058](seed-71323058.md)): a few late samples of a right clock look just so.
+Seed 91001767 has one sample of it there, and its alert is 74 ms late. In seed 91001016 the step lies in the backlog of a blackout of 150 s, and alerts come at their true times 2 to 3 s after that backlog's end.
+Seeds 92000714, 92000884, 92001362, 92001506 and 92002321 are [more of the kind](../sweep-of-0.6.0.md).
 
 **Why no further declaration helps there.** A reader found that the worlds hold, but that a declared order could part them. That is now built, and leaves these.
 

@@ -48,14 +48,13 @@ The test's gateway rounds before it adds its clock's error, so some seeds' stamp
 To have `noteChanges` hold a record back was not built. It needs a new word in the ledger, and would revise every open alert at each flush.
 To find a twin's copies when they are read was not built either: a feed may have forgotten the first copy by then.
 
-**Open:** [rounded-twice](rounded-twice.md).
+**What that left:** [rounded-twice](rounded-twice.md).
 
 **Wrong guesses.** Dating's step was blamed for 87500009, where dating marked nothing. The order of arrival was blamed for the values of 87500008. `newChecker` was blamed for the silences.
 To spread a second's samples over it would let all else treat them as exact. That was not built: a sample's place depends on which are copies, and so would move as a second fills.
 
 **The limit.** The count proves nothing in a second that lacks samples, so a copy out of turn is kept there, unless its message shows that it begins the second. In one with more than the rate allows, a return can pass for a copy: if it is another edge's first sample, or two values return in a row.
-Records list each such second, and say that an equal sample is there once. A whole message that repeats the latest samples is a resend, as on any gateway. Sensors of over about 500 Hz may have too many samples to count.
-The rest of a second leaves no hole if the next second has overtaken it, or if the value was steady just before. It is then late input, as before. A copy is heard if its lane has moved since the first, or that is 30 s old, as with exact times.
+Records list each such second, and say that an equal sample is there once. A whole message that repeats the latest samples is a resend, as on any gateway.
 
 **Tests.** `TestTheRateTellsCopiesFromReturnsInARoundedTime`, `TestOneEntryMayHaveBothLegs`, `TestARoundedTimeIsNotSettledWhileAnEdgeMayHaveMoreOfIt`, `TestRoundedStampsAreASecondApart`, `TestALegThatLagsDoesNotMarkWhatCameOnTime`, `TestBirthsAheadOfRoundedStampsMarkNothing`, `TestARoundedSampleThatEqualsOneOfTheFirstRunStaysWithItsMessage`, `TestNoSilenceHoldsTheSamplesOfARoundedTime`,
 `TestATwinsMovedSampleReplacesWhatWasRecordedBesideALaterOne`, `TestASeamSetsNoPaceForRoundedTimes`, `TestAStepBackWithinARoundedSecondShowsByTheNextFlush`,

@@ -1,11 +1,25 @@
-# rounded-twice: a twin's rounded samples count twice after a step back
+# rounded-twice: a twin's rounded samples counted twice after a step back
 
-**Found by** seed 87500103, with `-draw line,mqtt,sparkplug,clocks`. It is what is left of [rounded-slow](rounded-slow.md).
+**Found by** seed 87500103, with `-draw line,mqtt,sparkplug,clocks`, in three orders of nine. It is what was left of [rounded-slow](rounded-slow.md).
 
-**What happens.** 14 samples of the second after a step back of an hour are at the farm twice.
+**It showed** as 14 doubled samples in the second after a step back of an hour, or in the gateway's very first second.
 
-**Cause.** Not traced, so it is not known to be a limit.
+**Cause.** Dating was suspected, and had no part in it. A leg whose name the farm has not seen may be another that goes on after a restart, so its first times were never counted, and followed all that those had.
+After a step back, every time is before a leg's first. Its copies were then found only if one message began as the other leg's samples ended.
 
-The same line of the known issues has what [rounded-slow](rounded-slow.md) leaves by reading, with no test: sensors of over 500 Hz, a copy that is heard, and a second that the next overtakes.
+**Fix.** Such a leg is counted like any other if it is the first in its second, or says again two values or more of another's, as far as both go (`mayBeSequel`). Samples that make just a whole second together are all kept.
 
-**Test.** That seed.
+**Not chosen.** To end a name's newness with its first periodic sample. A backlog that comes newest first ends in the second that the old name began.
+
+Four more were found by reading, or by their tests:
+
+| What it was | Cause | Fix |
+|---|---|---|
+| At 1 kHz, 1,481 samples were kept of 1,336 | The count gave up beyond 1,024 samples, and a feed forgot the repeats that it needs | Both bounds follow the rate |
+| The rest of a second left no hole after a steady value | Only different values showed that a time is shared | Half a second's repeats show it too |
+| A rule's start was listed as `predated` | A lagging leg's copies are logged for the count, and passed for late samples | An entry with only those is not late |
+| In seed 87500100, a birth's sample stood before the others of its time | Those times were shared, but no whole seconds | Three values of one time in a message show that too (`birthsOutOfTurn`) |
+
+**Open:** [twin-old-copy](twin-old-copy.md) and [rounded-overtaken](rounded-overtaken.md).
+
+**Tests.** `TestTheRateTellsCopiesFromReturnsInARoundedTime`, `TestTheFastestSensorsRoundedSamplesAreCounted`, `TestTheRestOfARoundedSecondIsGivenOrLiesInAHole`, `TestABirthKeepsItsPlaceAmongSamplesOfAnyOneTime` and `TestALaggingLegOfRoundedTimesPredatesNothingAndDelaysNoSilence`.

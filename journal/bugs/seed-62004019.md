@@ -12,6 +12,20 @@ Repeats that change four times were taken for a resend, whatever the rest of the
 **Options.** Counting distinct values would miss a counter that wraps. Filling the second run's holes afterwards would need some of that run to have been recognised, and in one look none was.
 The first version sought the message's own values, and failed 4 of 300 drawn backlogs, since a message can pass over a stretch.
 
-**Left.** Such a sensor now shares a steady one's limit ([K2](K2.md)): its resend passes for the second run, if that has a gap just there and the message has other sensors' new values.
+**What that left.** A message with any new value passed for the second run in all that lay within 2 s of it. So its resends counted again where that run had a gap, or had not begun.
+A test showed that of steady sensors too, and in a gap even of one that never repeats a value.
+
+A sensor whose values never recur now shows which stamps of a message are resent, for all its sensors (`dating/mixed.go`).
+Four changes that don't recur were the first proof. By reckoning, noise of a few levels gives those by chance about once in 10,000 messages, which would lose samples. So neither half of the match may recur.
+
+**The limit.** These two histories give the same bytes at the same times. The clock has stepped back 10 s, each sensor has messages of its own, and one goes round in 0.2 s:
+
+| History | Right answer |
+|---|---|
+| Its second run is whole | Keep both runs |
+| It has a gap of 1 s. Just then, its message of 10 s before is resent | Keep that once |
+
+The farm keeps both, so as to lose no acknowledged sample, if other sensors have new values there. A resend that is too short or too regular to prove itself goes the same way.
 
 **Test.** `TestASensorThatRepeatsItselfKeepsItsSecondRun`: 300 of 300 drawn backlogs failed before, and none of 2,000 after.
+`TestASensorThatRepeatsItselfIsResentWithTheRest`, `TestAResendOfValuesThatNeverRecurFillsNoGap`, `TestASecondRunThatMatchesByChanceIsNoResend`, and for the limit `TestKnownAResendOfACycleInItsOwnGapCountsOnce`.

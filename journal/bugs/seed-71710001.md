@@ -8,3 +8,5 @@
 0.5.0 has that rule too, and passed by another shuffle. The first guess, that the other order is the same input, was wrong.
 
 **Fix.** The rule gives way if the periodic samples bear a change's offset out better: by having come with it, or by alone having had its stamp. `TestAChangeGoesByTheRunThatCameWithIt` failed before.
+
+**Left.** In 2 runs of 30 the seed is late only, by up to 0.4 s. Its step lies in a backlog, as in [clock-11](clock-11.md). Alerts come 6 s later in those orders than in another, which was not traced.

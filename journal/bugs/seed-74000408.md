@@ -26,3 +26,5 @@ What the old leader had on its way as the claim was made still crosses twice, fo
 **Test.** `TestAConnectionThatIsReplacedAtAnotherMachineHasNothingAcknowledged` and `TestAFrozenLeaderSendsNothingThatItsSuccessorHas` failed without the first two. Seeds 74600286, 74600634 and 74600731 pass.
 `TestAnUnledEdgeSendsOnlyIfHeadquartersIsStillThere` failed without the third, and `TestAnUnledEdgeCopiesALateEndOnlyIfHeadquartersIsStillThere` without the fourth.
 Seed 24900064 sends nothing again, but shows [seed-71321201](seed-71321201.md).
+
+**What is left** is shown by `TestKnownAnUnledEdgeSendsNothingForALongQueuesPackets`, with a queue of 2 s. No longer hold can end it: only an answer from headquarters to a new question would.

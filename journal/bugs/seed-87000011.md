@@ -15,5 +15,6 @@ Both runs fitted that piece, and the wrong one was nearer in the log. So the ste
 
 **Open: a source that is not yet live.** In `-order 1000` the source has been on time for just under 10 s when its clock steps. A flush shows a step only against a live run, so nothing moves until the second run is live, and alerts come 15 s late.
 Going by a first run that is not live would need a way to tell it from a backlog of a fast clock. None was tried.
+Seed 92000841 is the same after a blackout: the step comes 13.6 s after the gateway's first message. Its watch has the step at once, but two looks at the logs find no live run before it.
 
 **Tests.** `TestAStepBackOfWholeFlushesKeepsItsAnswer` failed without the fix. `TestKnownAStepBackInASourcesThirdFlushHasAnAnswer` is expected to fail.

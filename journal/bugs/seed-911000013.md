@@ -16,3 +16,4 @@ A farm holds a long backlog's pieces now and again, and answered each pull meanw
 Giving `not_dated` from the ledger would need no memory, but the ledger has only a backlog's first leap.
 
 **Test.** `TestAStalledBacklogsPauseStaysUndatedUntilItsEnd` had four revisions without it, and has two.
+`TestKnownAStalledBacklogsPauseStaysUndatedUnderANewLeader` shows what is left. Of eight times for the leader's death, only the two after the backlog had gone on showed it.

@@ -11,7 +11,7 @@ Each now names its leg ([twins](../twins.md#samples-of-one-time)).
 **The limit.** Where only the source could tell a copy from a value's return, both are kept:
 
 - The two legs have one name.
-- A client id that the farm has not seen begins in the middle of a time. It may be the lagging leg, or the leading one after a restart.
+- A client id that the farm has not seen begins in the middle of a time. It may be the lagging leg, or the leading one after a restart. A periodic sensor's count [mostly tells](rounded-twice.md).
 - The legs send one time's samples in different orders, or one resends several messages one by one.
 - A message begins with just the samples that ended its leg's last one. That is a resend on any gateway, but the other leg may cut them otherwise.
 

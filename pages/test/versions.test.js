@@ -21,8 +21,9 @@ test("a limit is changed on the chosen rules, and nowhere else", async () => {
   await dialog().getByLabel("From", { exact: true }).fill("95");
   await dialog().getByLabel("To", { exact: true }).fill("98");
   await dialog().getByLabel("spared").uncheck();
+  assert.deepEqual(await dialog().locator("pre").first().locator("del, mark").allInnerTexts(), ["95", "98", "95", "98"]);
   await press("Change 2 rules", dialog());
-  await soon(async () => assert.deepEqual(await texts(), [rules.oil.replace("above 95 for", "above 98 for"), rules.bearing.replace("95.0", "98"), rules.spared, rules.other]));
+  await soon(async () => assert.deepEqual(await texts(), [rules.oil.replace("above 95 for", "above 98 for").replace('95"', '98"'), rules.bearing.replace("95.0", "98"), rules.spared, rules.other]));
 });
 
 test("nothing is changed if somebody else got to one of the rules first", async () => {
@@ -36,6 +37,21 @@ test("nothing is changed if somebody else got to one of the rules first", async 
   await press("Change 2 rules", dialog());
   await shows(dialog(), /rule 2 is now at version 3/);
   assert.deepEqual(await texts(), before);
+  await press("Change 1 rule", dialog());
+  await soon(async () => assert.deepEqual(await texts(), before.with(0, before[0].replaceAll("98", "99"))));
+});
+
+test("a name that tells the limit follows it", async () => {
+  const { id } = await site.api("POST", "/rules", { name: "T77 above 77", text: "read gearbox oil temp | alert if above 77", trial: true, confirm: true });
+  await page.goto(`${site.hq}/rules`);
+  await see("T77 above 77");
+  await press("Change a limit…");
+  await dialog().getByLabel("From", { exact: true }).fill("77");
+  await dialog().getByLabel("To", { exact: true }).fill("79");
+  await dialog().getByLabel("Go ahead").check();
+  await press("Change 1 rule", dialog());
+  await soon(async () => assert.equal((await site.api("GET", `/rules/${id}`)).name, "T77 above 79"));
+  await site.api("DELETE", `/rules/${id}`);
 });
 
 test("a rule goes back to any version", async () => {

@@ -206,7 +206,7 @@ func (c *Clock) Time() (sample.Time, error) {
 	column := c.Columns[0]
 	cell := c.r.Text(column)
 	if cell == "" {
-		return 0, c.r.Errorf(column, "the row has no time")
+		return 0, c.r.Oddf(column, "the row has no time")
 	}
 	if c.doubt != "" {
 		return 0, c.r.Errorf(column, "%s", c.doubt)
@@ -233,7 +233,7 @@ func (c *Clock) Time() (sample.Time, error) {
 		return 0, c.r.Errorf(column, "%.40q has lost its hours: format the column as a full date and time, and save it again", cell)
 	}
 	if !ok && (clock != "" || len(c.Columns) > 1) || (date == "") == c.Absolute {
-		return 0, c.r.Errorf(column, "%.40q is not a time like the first row's", strings.TrimSpace(date+" "+clock))
+		return 0, c.r.Oddf(column, "%.40q is not a time like the first row's", strings.TrimSpace(date+" "+clock))
 	}
 	if date != c.date {
 		t, fault := parseDate(date, c.order)
@@ -241,7 +241,7 @@ func (c *Clock) Time() (sample.Time, error) {
 			fault = doubtYear(date, t, c.date, c.midnight)
 		}
 		if fault != "" {
-			return 0, c.r.Errorf(column, "%s", fault)
+			return 0, c.r.fault(strings.HasSuffix(fault, notADate), column, "%s", fault)
 		}
 		c.date, c.midnight = strings.Clone(date), sample.At(t)
 	}
@@ -265,7 +265,7 @@ func (c *Clock) number(column int, cell string) (sample.Time, error) {
 		return 0, err
 	}
 	if !(math.Abs(v*float64(c.unit)) < float64(sample.Forever)) {
-		return 0, c.r.Errorf(column, "%.40q is not a time", cell)
+		return 0, c.r.Oddf(column, "%.40q is not a time", cell)
 	}
 	if c.unit == 1 { // Nanoseconds since the epoch have more digits than a float64.
 		if n, err := strconv.ParseInt(cell, 10, 64); err == nil {

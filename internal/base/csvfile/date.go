@@ -11,6 +11,9 @@ import (
 
 const dayFirst, monthFirst = "day-first", "month-first"
 
+// notADate ends the fault of a cell that has no reading, as against one that has two.
+const notADate = " is not a date or a time"
+
 var (
 	// timeOfDay ends a cell: hours, minutes, seconds, their fraction, AM or PM, and a zone.
 	timeOfDay = regexp.MustCompile(`(?i)^(\d{1,2}):(\d\d)(?::(\d\d)(?:[.,:](\d+))?)?\s*([ap]\.?m\.?)?\s*(?:z|utc|gmt)?\s*(?:([-+])(\d\d?):?(\d\d)?)?$`)
@@ -120,7 +123,7 @@ func parseDate(text, order string) (t time.Time, fault string) {
 	case order != "" && len(all) > 0:
 		return t, fmt.Sprintf("%q is not a %s date, as the file's others are", text, order)
 	case len(all) == 0:
-		return t, fmt.Sprintf("%.40q is not a date or a time", text)
+		return t, fmt.Sprintf("%.40q", text) + notADate
 	case len(all) == 2 && !a.Equal(b):
 		return t, fmt.Sprintf("%s could be %s or %s: write dates as %s, or say whether they are %s or %s",
 			text, a.Format("2 January"), b.Format("2 January"), a.Format(time.DateOnly), dayFirst, monthFirst)

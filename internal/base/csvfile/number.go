@@ -12,6 +12,9 @@ import (
 // separator suggests a point: 1.234 is a decimal there, and 1,234 is in doubt.
 const pointOnly = 'p'
 
+// notANumber ends the fault of a cell that has no reading, as against one that has two.
+const notANumber = " is not a number"
+
 var (
 	missing = map[string]bool{"": true, "nan": true, "-nan": true, "na": true, "n/a": true, "n.a.": true, "null": true, "none": true,
 		"-": true, "--": true, "–": true, "—": true, "#n/a": true, "#nv": true, "#div/0!": true, "#value!": true, "#num!": true, `\n`: true}
@@ -34,7 +37,7 @@ var (
 func (r *Reader) Number(column int) (float64, error) {
 	v, fault := r.Parse(column, r.Text(column))
 	if fault != "" {
-		return 0, r.Errorf(column, "%s", fault)
+		return 0, r.fault(strings.HasSuffix(fault, notANumber), column, "%s", fault)
 	}
 	return v, nil
 }
@@ -89,7 +92,7 @@ func parseNumber(cell string, mark byte) (v float64, fault string) {
 	}
 	v, err := strconv.ParseFloat(strings.Replace(s, ",", ".", 1), 64)
 	if err != nil || !plainForm.MatchString(s) {
-		return 0, fmt.Sprintf("%.40q is not a number", cell)
+		return 0, fmt.Sprintf("%.40q", cell) + notANumber
 	}
 	return v, ""
 }

@@ -48,6 +48,8 @@ type Error struct {
 	Line   int
 	Column string // Its heading, if the fault is in one cell.
 	Reason string
+	// Odd says that the fault is the row's own, and leaves no doubt about how to read the others.
+	Odd bool
 }
 
 func (e *Error) Error() string {
@@ -162,7 +164,7 @@ func (r *Reader) Next() bool {
 		case strings.Contains(last, "\n") && strings.Count(last, string(r.layout.separator)) >= len(r.Columns)-1:
 			r.err = &Error{Line: r.line, Reason: "a quote is opened and never closed"}
 		case len(cells) > len(r.Columns) && slices.ContainsFunc(cells[len(r.Columns):], filled):
-			r.err = &Error{Line: r.line, Reason: fmt.Sprintf("the row has %d cells and the header has %d: a cell that holds '%c' needs quotes around it",
+			r.err = &Error{Line: r.line, Odd: true, Reason: fmt.Sprintf("the row has %d cells and the header has %d: a cell that holds '%c' needs quotes around it",
 				len(cells), len(r.Columns), r.layout.separator)}
 		default:
 			return true
@@ -173,6 +175,9 @@ func (r *Reader) Next() bool {
 
 // Err is what ended the rows, or nil at the end of the file.
 func (r *Reader) Err() error { return r.err }
+
+// Resume lets Next go on after an Odd error.
+func (r *Reader) Resume() { r.err = nil }
 
 // Line is the current row's line in the file, from 1.
 func (r *Reader) Line() int { return r.line }
@@ -189,7 +194,16 @@ func cellAt(cells []string, column int) string {
 
 // Errorf describes a fault in a cell of the current row.
 func (r *Reader) Errorf(column int, format string, args ...any) error {
-	e := &Error{Line: r.line, Reason: fmt.Sprintf(format, args...)}
+	return r.fault(false, column, format, args...)
+}
+
+// Oddf is Errorf for an Odd fault.
+func (r *Reader) Oddf(column int, format string, args ...any) error {
+	return r.fault(true, column, format, args...)
+}
+
+func (r *Reader) fault(isOdd bool, column int, format string, args ...any) error {
+	e := &Error{Line: r.line, Odd: isOdd, Reason: fmt.Sprintf(format, args...)}
 	if column >= 0 && column < len(r.Columns) {
 		e.Column = r.Columns[column].Heading
 	}

@@ -182,7 +182,9 @@ func (c *Clock) place(wall sample.Time) (sample.Time, error) {
 		}
 	}
 	if instants == nil {
-		return 0, c.r.Errorf(c.Columns[0], "%.40q is no time in %s, where the clocks went forward that night: is the file in UTC?", cell, c.zone)
+		// A logger may stamp the very moment of the change by the old clock. A file in UTC goes on through the missing hour.
+		old := offsetAt(wall - day)
+		return 0, c.r.fault(offsetAt(wall-old-1) == old, c.Columns[0], "%.40q is no time in %s, where the clocks went forward that night: is the file in UTC?", cell, c.zone)
 	}
 	first := slices.IndexFunc(instants, func(t sample.Time) bool { return t > c.last })
 	if first < 0 && offsetAt(c.last-2*sample.Hour) > offsetAt(instants[0]+2*sample.Hour) && c.last-instants[0] <= 2*sample.Hour {

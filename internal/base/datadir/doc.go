@@ -26,7 +26,8 @@
 //     the times that it was raised again with no higher Rev, a pager's event says whether it opens its incident, a wait
 //     says when it began, and a webhook has a name, headers, a topic, a count of edits and the numbers of its
 //     recipients' queues. It also has the counts that sets took from farms after a restore, and a kind lists its
-//     retired sensors and former components.
+//     retired sensors and former components. Alerts are listed by verdict, by value and by whether they have notes.
+//     Each farm has its settings' versions, its order to upgrade, and what its edges last said that they run.
 //   - A farm's ledger entries and snapshots: Version 3. The byte 3, and a record. Over 16 findings are written as a
 //     Storm. Those of 0.2.0 and 0.3.0 begin with 2, and those of 0.1.0 lack that byte. Each is applied by its own
 //     release's logic, and the first of version 3 converts the state. From 0.5.0, the state has the time of that
@@ -41,6 +42,7 @@
 //     earlier count of each set whose sensors it retired or brought back and, with NotesRegained, the ids that it gave
 //     back to each turbine, and the sets that have sensors back and the marks for no value that it replaced. Easing
 //     says how much of its work each slow edge has given up, and FansOut gives lanes other second choices.
+//     Each entry names its Logic. The state has the farm's Settings, and whose Turn it is to restart.
 //   - An edge's log/about: Version 3. The version of all of log, when it was begun, its last 64 stops and crashes,
 //     whether it was closed cleanly, its blocks, what it has lost, and from when the farm has made up for that. Version
 //     1 lacks some kinds of entry, squeezed batches and indexes, and 2 lacks parked messages and changes that were held
@@ -112,7 +114,7 @@
 //   - archive/restoring, archive/restored: Empty. They say that a restore is under way, or that its group is yet to be
 //     founded.
 //   - credentials/*.pem: Version 1. X.509 and PKCS #8. A certificate's identity is a URI that starts windsnap://v1/.
-//     From 0.6.0, a gateway's also names its record.
+//     From 0.6.0, a gateway's also names its record, and HQ's exports.pem has the Ed25519 key that signs exports.
 //   - An edge's credentials/opcua: client.pem has an X.509 certificate and its RSA key, and client.der the certificate
 //     again. People write login.toml, and add to servers.txt.
 //   - HQ's credentials/backup.toml: The bucket and its secrets, as people write them.
@@ -138,20 +140,24 @@
 //     authority and, from 0.5.0, their sizes and the site that made it. parts/KEY/NAME is a pack, or a run of the
 //     index: keys and values, each after its length as a varint. Each is zstd under AES-256-GCM, bound to its name.
 //     scrypt makes the keys from the passphrase and FLEET.
-//   - An export: Version 3. windsnap_export in its manifest.json.
+//   - An export: Version 3. windsnap_export in its manifest.json. From 0.6.0, manifest.sig signs that, by signer.pem.
 //
 // # Releases
 //
-// After 0.6.0, an edge may write or send a new format only once its upgrade is final (program.Store.Formats). Every
-// release must open the data folders of all earlier ones. Each keeps a small fleet's folders in
-// internal/testbed/simulation/testdata/releases: saved snapshots, rules, people, and a farm with unsent and pending
-// alerts. From 0.4.0 on, a second fleet has trends, a station and field gateways. The tests start today's code on each,
-// and check every sample. internal/edge/testdata has ledgers that 0.4.0 and 0.5.0 wrote under faults, which must replay
-// to the same state. The tests also check that no key of the link's messages has changed its type. To add a release's
-// folders and messages:
+// After 0.6.0, an edge may write or send a new format only once its upgrade is final (program.Store.Formats). The test
+// in internal/testbed/formats names whatever is new since the last release.
 //
-//	go test ./internal/testbed/simulation -run WriteFolders -release 0.5.0
-//	go test ./internal/snapshot/records -run Shapes -release 0.5.0
+// Every release must open the data folders of all earlier ones. Each keeps a small fleet's folders in
+// internal/testbed/simulation/testdata/releases: saved snapshots, rules, people, and a farm with unsent and pending
+// alerts. From 0.4.0 on, a second fleet has trends, a station and field gateways. From 0.6.0 on, a third has a case,
+// linked snapshots, events, settings and a package. The tests start today's code on each, and check every sample.
+// internal/edge/testdata has ledgers that 0.4.0 and 0.5.0 wrote under faults, which must replay to the same state. The
+// tests also check that no key of the link's messages has changed its type. To add a release's folders, messages and
+// formats:
+//
+//	go test ./internal/testbed/simulation -run WriteFolders -release 0.6.0
+//	go test ./internal/snapshot/records -run Shapes -release 0.6.0
+//	go test ./internal/testbed/formats -release 0.6.0
 //
 // # Packs after an upgrade
 //

@@ -43,3 +43,20 @@ func TestABacklogThatLeadsUpToASettledBirthKeepsItsOffset(t *testing.T) {
 		t.Errorf("%d misdated, from %+v", len(bad), bad[0])
 	}
 }
+
+// A clock steps back 10 s in an outage. A birth states the newest sample, whose stamp is just beyond the first run's end, and a backlog has it again.
+func TestABirthIsOfTheRunThatHasItsSample(t *testing.T) {
+	all := story(after100(0, -10), always(0), sample.Span{})[:1800]
+	const stated = 1105
+	birth := arriving(all[stated:stated+1], 110*second+610*ms)
+	birth[0].IsBirth = true
+	for name, first := range map[string][]Sample{
+		"the backlog comes much later": nil,
+		"some of it comes with that":   arriving(all[990:1000], 110*second+610*ms),
+	} {
+		samples := slices.Concat(all[:1000-len(first)], birth, first, arriving(all[1000:1200], 120*second+20*ms), all[1200:])
+		if bad := misdated(dateTogether(period, samples)[0]); len(bad) > 0 {
+			t.Errorf("%s: %d are misdated, from %+v", name, len(bad), bad[0])
+		}
+	}
+}

@@ -9,8 +9,14 @@ import (
 // A repeat that comes just when a clock that has stepped back would have sent it may be a steady sensor's second run.
 // But a resend can come at any time, so that alone proves nothing. A sensor whose value keeps changing tells them apart, for its whole message.
 
-// Echoes has, by arrival, the stamps around which a message is a resend, since it repeats a sensor that is not steady.
-type Echoes map[sample.Time]sample.Span
+// Echoes has, by arrival, what each message shows of that.
+type Echoes map[sample.Time]echo
+
+type echo struct {
+	// around is the stamps around which it is a resend, since it repeats a sensor that is not steady.
+	around sample.Span
+	mixture
+}
 
 // Add takes one sensor's samples, in the order in which they came.
 func (e Echoes) Add(samples []Sample, period sample.Time) {
@@ -27,6 +33,9 @@ func (e Echoes) Add(samples []Sample, period sample.Time) {
 		}
 	}
 	step := usualStep(samples, period)
+	if len(differs) > 0 {
+		e.addMixtures(samples, step, firsts, differs)
+	}
 	for from, to := 0, 0; from < len(samples); from = to {
 		var repeats []int
 		repeatsLag, othersLag := sample.Forever, sample.Forever
@@ -41,8 +50,10 @@ func (e Echoes) Add(samples []Sample, period sample.Time) {
 			continue // They lead on to new stamps as a live run does. A counter may wrap with the clock's step.
 		}
 		for _, i := range repeats {
-			if s := &samples[i]; !e[s.Arrived].Has(s.Stamp) && variesInOneRun(samples, firsts[s.Stamp], differs) {
-				e[s.Arrived] = e[s.Arrived].Hull(sample.Span{From: s.Stamp - Tolerance, To: s.Stamp + Tolerance})
+			s := &samples[i]
+			if shown := e[s.Arrived]; !shown.around.Has(s.Stamp) && variesInOneRun(samples, firsts[s.Stamp], differs) {
+				shown.around = shown.around.Hull(sample.Span{From: s.Stamp - Tolerance, To: s.Stamp + Tolerance})
+				e[s.Arrived] = shown
 			}
 		}
 	}
@@ -61,4 +72,6 @@ func variesInOneRun(samples []Sample, i int, differs map[sample.Time]bool) bool 
 }
 
 // prove reports whether a repeat is a resend, whenever it came. Another sensor's new value counts for more.
-func (e Echoes) prove(s *Sample, fresh Fresh) bool { return e[s.Arrived].Has(s.Stamp) && !fresh.has(s) }
+func (e Echoes) prove(s *Sample, fresh Fresh) bool {
+	return s.isResent || e[s.Arrived].around.Has(s.Stamp) && !fresh.has(s)
+}

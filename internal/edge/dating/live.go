@@ -107,7 +107,7 @@ func dateLive(pieces []piece, chains []*chain, step sample.Time, terms Terms) (p
 		offset, needs, isNew := e.offsetOf(p, s.leastLag)
 		// A first answer to a step back stands through a pause or a backlog, unless it is disproved.
 		isLess := func(later *piece) bool { return later.lag() < p.lag()-steadyWithin }
-		stands := s.lasts || needs == likelyAfter && offset > e.last.offset && !slices.ContainsFunc(all, isLess)
+		stands := s.lasts || needs == likelyAfter && offset > e.last.offset && !slices.ContainsFunc(all, isLess) && !e.isOfFastRun(p)
 		if s.held < needs || s.held < liveAfter && !stands {
 			continue
 		}
@@ -128,6 +128,15 @@ func dateLive(pieces []piece, chains []*chain, step sample.Time, terms Terms) (p
 		back.date()
 	}
 	return proved, showsStep
+}
+
+// isOfFastRun reports whether a piece follows on from a fast clock's, and a run that began after it has its stamps too.
+// That run is then the one of the clock put right, and this piece was only as late as its clock was fast.
+func (e *era) isOfFastRun(p *piece) bool {
+	return e.last.offset < 0 && p.chain == e.last.chain && slices.ContainsFunc(e.chains, func(c *chain) bool {
+		stamps := c.pieces.under(0)
+		return c != p.chain && c.pieces[0].arrived > p.arrived && stamps.Has(p.first) && stamps.Len() > Tolerance
+	})
 }
 
 // isFarBack reports whether a live source is too late for its offset to be believed.

@@ -94,9 +94,7 @@ func TestATwinStaysWithItsMessage(t *testing.T) {
 				samples[i].Says += uint64(back)
 			}
 		}
-		fresh := Fresh{}
-		fresh.Add(samples)
-		Periodic(samples, period, fresh, Terms{})
+		dateTogether(period, samples)
 		got, want := map[saying]bool{}, map[saying]bool{}
 		for i, s := range samples {
 			got[saying{s.farm(), s.Says}], want[saying{epoch + sample.Time(came[i].Says), s.Says}] = true, true

@@ -22,6 +22,10 @@ type Sample struct {
 	InOrder bool
 	// Final says that it is declared never to change or fill in a stretch of them that it has sent.
 	Final bool
+	// IsBirth says that its gateway stated it as the latest, on connecting.
+	IsBirth bool
+	// isResent says that it is no second run's if it repeats another, whatever else its message has.
+	isResent bool
 	// Newest, for a change, is the latest stamp among its source's changes in its message.
 	Newest sample.Time
 }
@@ -37,6 +41,7 @@ func Periodic(samples []Sample, period sample.Time, fresh Fresh, terms Terms) Co
 	terms.Settled = max(terms.Settled, admin)
 	settled, step := terms.Settled, usualStep(samples, period)
 	terms.period, terms.isStepUnknown = period, step > period*3/2 && isScattered(samples)
+	terms.Echoes.markResent(samples)
 	originals := resends(samples, step, fresh, terms.Echoes)
 	isNew := func(i int) bool {
 		_, resent := originals[i]
@@ -57,6 +62,7 @@ func Periodic(samples []Sample, period sample.Time, fresh Fresh, terms Terms) Co
 		return &pieces[pieceOf[i]]
 	})
 	course.dateResends(samples, originals, fresh, settled)
+	keepBirthsWithTheirSamples(samples, settled)
 	return course
 }
 

@@ -18,7 +18,7 @@ var (
 )
 
 func eachDrawn(check func(seed uint64, g *gateway)) {
-	seeds := []uint64{3634, 4946, 7142, 9239, 9275, 11840, 11968, 12797, 13422, 13860, 15793, 17019, 18612, 18935, 19043, 19912, 20481, 500147, 1008963, 1010325, 1017392, 2007725, 2009933, 2020495, 3002748, 3003141, 3008411} // Each once failed.
+	seeds := []uint64{815, 3634, 4946, 7142, 9239, 9275, 11840, 11968, 12797, 13422, 13860, 15793, 17019, 18612, 18935, 19043, 19912, 20481, 59034, 500147, 1008963, 1010325, 1017392, 2007725, 2009933, 2020495, 3002748, 3003141, 3008411} // Each once failed.
 	for n := range *gateways {
 		seeds = append(seeds, *firstSeed+n)
 	}
@@ -33,22 +33,26 @@ func eachDrawn(check func(seed uint64, g *gateway)) {
 func TestADrawnSampleIsAtItsTrueTimeOrPlainlyLate(t *testing.T) {
 	drawn, wrong := map[string]int{}, map[string]int{}
 	eachDrawn(func(seed uint64, g *gateway) {
-		bad := misdated(g.samples)
 		drawn[g.kind()]++
-		wrong[g.kind()] += min(1, len(bad))
-		if g.kind() == "right" && slices.ContainsFunc(g.samples, func(s Sample) bool { return s.Unverified }) {
-			t.Errorf("seed %d: a right clock is marked", seed)
-		}
-		if isKnowable := g.kind() == "right" || g.kind() == "fast" && len(g.steps) < 3 && !g.hidesAStep(); !isKnowable {
-			mayBeLate := func(s Sample) bool { return s.Offset != 0 && s.farm() > epoch+sample.Time(s.Says) }
-			bad = slices.DeleteFunc(misdated(vouchedFor(g.samples)), func(s Sample) bool { return mayBeLate(s) || g.passesForRight(s) })
-		}
-		if len(bad) > 0 {
-			t.Errorf("seed %d: %d misdated, from %+v, with %+v %v %v %v %v", seed, len(bad), bad[0], g.steps, g.gaps, g.outage, g.every, g.order)
-		}
+		wrong[g.kind()] += min(1, len(misdated(g.samples)))
+		wantTrueTimes(t, seed, g)
 	})
 	for _, kind := range slices.Sorted(maps.Keys(drawn)) {
 		t.Logf("%s: %d of %d gateways have a misdated sample", kind, wrong[kind], drawn[kind])
+	}
+}
+
+func wantTrueTimes(t *testing.T, seed uint64, g *gateway) {
+	bad := misdated(g.samples)
+	if g.kind() == "right" && slices.ContainsFunc(g.samples, func(s Sample) bool { return s.Unverified }) {
+		t.Errorf("seed %d: a right clock is marked", seed)
+	}
+	if isKnowable := g.kind() == "right" || g.kind() == "fast" && len(g.steps) < 3 && !g.hidesAStep(); !isKnowable {
+		mayBeLate := func(s Sample) bool { return s.Offset != 0 && s.farm() > epoch+sample.Time(s.Says) }
+		bad = slices.DeleteFunc(misdated(vouchedFor(g.samples)), func(s Sample) bool { return mayBeLate(s) || g.passesForRight(s) })
+	}
+	if len(bad) > 0 {
+		t.Errorf("seed %d: %d misdated, from %+v, with %+v %v %v %v %v", seed, len(bad), bad[0], g.steps, g.gaps, g.outage, g.every, g.order)
 	}
 }
 

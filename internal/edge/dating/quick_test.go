@@ -9,6 +9,7 @@ import (
 func TestMain(m *testing.M) {
 	quick.Without(
 		"TestADrawnSampleIsAtItsTrueTimeOrPlainlyLate",
+		"TestASecondRunThatMatchesByChanceIsNoResend",
 		"TestAStepBackInAShuffledBacklogLeavesNoHole",
 		"TestAStepBackOfJustTheToleranceHasOneAnswerWhateverIsSettled",
 		"TestATwinFillsTheHoleBesideSamplesThatWereUnstacked",

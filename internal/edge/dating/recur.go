@@ -40,6 +40,24 @@ func (h *history) recurs(first, last sample.Time) bool {
 	return times == 2
 }
 
+// isUnique reports whether neither half of some samples recurs. A second run does not match that much by chance.
+func (h *history) isUnique(samples []Sample) bool {
+	first, middle, last := samples[0].Stamp, samples[len(samples)/2].Stamp, samples[len(samples)-1].Stamp
+	return len(changesOf(samples)) > leastChanges && !h.recurs(first, middle-1) && !h.recurs(middle, last)
+}
+
+// endOfCopy returns how far the repeats between two places follow their originals, which begin at a third. One beyond may be another run's twin.
+func endOfCopy(samples []Sample, from, to, original int, step sample.Time) int {
+	for i := from + 1; i < to; i++ {
+		original++
+		isOfNextMessage := samples[original].Arrived != samples[original-1].Arrived
+		if samples[original].saying() != samples[i].saying() || isOfNextMessage && lieAmongOthers(samples, i, original, step) {
+			return i
+		}
+	}
+	return to
+}
+
 // changesOf returns their values, leaving out each that is the same as the one before.
 func changesOf(samples []Sample) []uint64 {
 	values := make([]uint64, len(samples))

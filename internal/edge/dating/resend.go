@@ -31,7 +31,7 @@ func (f Fresh) Add(samples []Sample) {
 	}
 }
 
-func (f Fresh) has(s *Sample) bool { return f[s.Arrived].Has(s.Stamp) }
+func (f Fresh) has(s *Sample) bool { return !s.isResent && f[s.Arrived].Has(s.Stamp) }
 
 func (f Fresh) hasAny(samples []Sample) bool {
 	return slices.ContainsFunc(samples, func(s Sample) bool { return f.has(&s) })
@@ -116,8 +116,15 @@ func resends(samples []Sample, step sample.Time, fresh Fresh, echoes Echoes) map
 		}
 		if repeats && !leadsOn(i-1) {
 			echoesUntil = endOfEchoes(samples, i, seen, step)
-			if fresh.hasAny(samples[i:echoesUntil]) && had.recurs(s.Stamp, samples[echoesUntil-1].Stamp) {
+			switch echoes := samples[i:echoesUntil]; {
+			case !fresh.hasAny(echoes):
+			case had.recurs(s.Stamp, samples[echoesUntil-1].Stamp):
 				echoesUntil = i
+			case len(differs) > 0: // Else its values may follow from its stamps.
+				copies := samples[i:endOfCopy(samples, i, echoesUntil, first, step)]
+				for j, isUnique := 0, had.isUnique(copies); j < len(copies) && isUnique; j++ {
+					copies[j].isResent = true
+				}
 			}
 		}
 		// One message may hold both runs. A sample is of the same as those beside it.
@@ -126,9 +133,9 @@ func resends(samples []Sample, step sample.Time, fresh Fresh, echoes Echoes) map
 		switch {
 		case repeats && wasStatedAhead(first, i):
 			originals[first], seen[s.saying()] = i, i
-		case repeats && i >= echoesUntil && !differs[s.Stamp] && lieAmongOthers(samples, i, first, step):
+		case repeats && i >= echoesUntil && !s.isResent && !differs[s.Stamp] && lieAmongOthers(samples, i, first, step):
 			twins[s.saying()], seen[s.saying()] = first, i
-		case i < echoesUntil, repeats && !carriesOn && (differs[s.Stamp] || !isOfAnotherRun(i, &samples[first])):
+		case i < echoesUntil, repeats && s.isResent, repeats && !carriesOn && (differs[s.Stamp] || !isOfAnotherRun(i, &samples[first])):
 			originals[i] = first
 		case repeats && leadsOn(i-1) && wasSentAhead(samples, first, s.Arrived, step):
 			originals[first], seen[s.saying()] = i, i
@@ -328,7 +335,7 @@ func keepWithMessage(samples []Sample, step sample.Time, isResend func(int) bool
 	}
 	join := func(own, other part, beside Sample) {
 		there := sample.Span{From: samples[own.from].Stamp + beside.Offset - 1, To: samples[own.to-1].Stamp + beside.Offset}
-		if own.hasNew || !other.hasNew && other.to-other.from <= own.to-own.from || filled.Meets(there) {
+		if own.hasNew || samples[own.from].isResent || !other.hasNew && other.to-other.from <= own.to-own.from || filled.Meets(there) {
 			return
 		}
 		for i := own.from; i < own.to; i++ {

@@ -286,6 +286,15 @@ func (w *Watch) DatedThrough() sample.Time {
 	return w.newest.Last + w.newest.Offset
 }
 
+// LiveThrough returns when its last samples arrived. It is zero if they are in doubt, or were later than the sensor's are while it is live.
+// Unlike their times, that keeps up with the farm's clock however slow the source's is.
+func (w *Watch) LiveThrough() sample.Time {
+	if w.doubt != nil || w.newest.lag()-w.newest.Offset > w.delay.usual+Tolerance {
+		return 0
+	}
+	return w.newest.Arrived
+}
+
 // Settled returns the arrival up to which nothing is in doubt. There must be a doubt.
 func (w *Watch) Settled() sample.Time { return w.doubt.settled }
 

@@ -113,13 +113,30 @@ func (r *run) weigh(f *finding, all holes) {
 				f.waitUntil = max(f.waitUntil, span.From+awayFor)
 			}
 		}
-		if len(spans) > listedHoles {
-			spans = sample.Spans{spans[0].Hull(spans[len(spans)-1])}
-		}
-		for _, span := range spans {
-			f.Without = append(f.Without, records.Skip{Group: g, Span: span})
-		}
+		f.Without = appendSkips(f.Without, g, fewOf(spans))
 	}
+}
+
+// fewOf makes one span of more than listedHoles.
+func fewOf(spans sample.Spans) sample.Spans {
+	if len(spans) > listedHoles {
+		return sample.Spans{spans[0].Hull(spans[len(spans)-1])}
+	}
+	return spans
+}
+
+func appendSkips(skips []records.Skip, g sample.Group, spans sample.Spans) []records.Skip {
+	for _, span := range spans {
+		skips = append(skips, records.Skip{Group: g, Span: span})
+	}
+	return skips
+}
+
+func (h holes) spansOf(g sample.Group) (spans sample.Spans) {
+	for _, hole := range h[g] {
+		spans.Put(hole.Span)
+	}
+	return spans
 }
 
 // canHide reports whether a hole could have what bears out an alert. One that lacks only arrivals has all its samples.
@@ -132,16 +149,29 @@ func (s *spec) mayRestOnSilence(f *finding) bool {
 	return slices.ContainsFunc(s.condition().Tests, func(test plan.Test) bool { return test.Check == plan.Silent && test.Severity >= f.Severity })
 }
 
-// knownHoles lists, one span a group, the holes that could still bear on an alert, but that a run from since would not read.
+// knownHoles lists, in a few spans a group, the holes that could still bear on an alert, if a run from since would not read them all.
+// No span joins those to the ones that it would read, since a part of that span might have no hole.
 func (t *task) knownHoles(since sample.Time) (known []records.Skip) {
 	if t.front == nil {
 		return t.recalled
 	}
 	for _, g := range slices.SortedFunc(maps.Keys(t.front.holes), compareGroups) {
-		list := t.front.holes[g]
-		if list[0].Span.To <= since-t.warmUp {
-			known = append(known, records.Skip{Group: g, Span: list[0].Span.Hull(list[len(list)-1].Span)})
+		if start := since - t.warmUp; t.front.holes[g][0].Span.To <= start {
+			spans := t.front.holes.spansOf(g)
+			known = appendSkips(known, g, fewOf(spans.Clip(sample.Span{To: start})))
+			known = appendSkips(known, g, fewOf(spans.Clip(sample.Span{From: start, To: sample.Forever})))
 		}
+	}
+	return known
+}
+
+// eachHole lists them one by one, for a run that may start anywhere among them.
+func (t *task) eachHole() (known []records.Skip) {
+	if t.front == nil {
+		return t.recalled
+	}
+	for g := range t.front.holes {
+		known = appendSkips(known, g, t.front.holes.spansOf(g))
 	}
 	return known
 }

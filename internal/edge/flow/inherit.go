@@ -42,7 +42,7 @@ func (s *spec) bequestTo(farm *state.State, f *finding) (lacked []records.Skip, 
 	holes, isSettled := farm.Bequest(s.slot, f.Key)
 	for _, hole := range holes {
 		hole.Span = hole.Span.Clip(back)
-		isNamed := func(own records.Skip) bool { return own.Group == hole.Group && own.Span.From <= hole.Span.From }
+		isNamed := func(own records.Skip) bool { return own.Group == hole.Group && own.Span.Has(hole.Span.From+1) }
 		if !hole.Span.Empty() && !slices.ContainsFunc(f.Without, isNamed) && !slices.ContainsFunc(lacked, isNamed) {
 			lacked = append(lacked, hole)
 		}
@@ -50,7 +50,7 @@ func (s *spec) bequestTo(farm *state.State, f *finding) (lacked []records.Skip, 
 	return lacked, !isSettled
 }
 
-// leaveHoles notes, for its heirs, what a task has gone without by its end.
+// leaveHoles notes, for its heirs and its later reviews, what a task has gone without by its end.
 func (t *task) leaveHoles() {
 	t.recalled = nil
 	for _, hole := range t.knownHoles(sample.Forever) {

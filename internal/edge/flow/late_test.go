@@ -1,10 +1,12 @@
 package flow
 
 import (
+	"slices"
 	"testing"
 
 	"github.com/windsnap/windsnap/internal/edge/series"
 	"github.com/windsnap/windsnap/internal/edge/state"
+	"github.com/windsnap/windsnap/internal/sample"
 	"github.com/windsnap/windsnap/internal/snapshot/records"
 )
 
@@ -79,5 +81,67 @@ func TestAnAlertIsWithdrawnThoughTheTaskThatFoundItsEpisodesStartHasStopped(t *t
 		f.start()
 		f.runUntil(80)
 		f.want(life{provisional, confirmed}, life{confirmed, withdrawn})
+	})
+}
+
+// The run that takes over starts between the two holes.
+func TestAnAlertDoesNotNameTheTimeBetweenTwoHoles(t *testing.T) {
+	for name, takeOver := range map[string]func(*farm){
+		"a review":    func(f *farm) { f.heatUp(1, 98, 101); f.list(1, 98, 101) },
+		"a new owner": (*farm).restart,
+	} {
+		t.Run(name, func(t *testing.T) {
+			story(t, hot+" | clear manually", func(f *farm) {
+				dropped := func(from, to sample.Time) series.Hole {
+					return series.Hole{Span: f.span(from, to), Reason: records.SourceDropped}
+				}
+				f.lack(1, dropped(5, 8), dropped(95, 97))
+				f.heatUp(1, 110, 200)
+				f.runUntil(102)
+				takeOver(f)
+				f.runUntil(120)
+				want := []records.Skip{{Group: nacelle(1), Span: f.span(5, 8)}, {Group: nacelle(1), Span: f.span(95, 97)}}
+				if got := f.want(life{confirmed})[0].Without; !slices.Equal(got, want) {
+					f.t.Errorf("it names %v, want %v", got, want)
+				}
+			})
+		})
+	}
+}
+
+func TestAnAlertNoLongerNamesInputThatWasAwayInATasksWarmUp(t *testing.T) {
+	story(t, hot+" | clear manually", func(f *farm) {
+		f.heatUp(1, 230, 240)
+		f.runUntil(40)
+		f.lack(1, series.Hole{Span: f.span(28, 35), Reason: records.EdgesAway, Open: true})
+		f.restart()
+		f.runUntil(250)
+		if alert := f.want(life{confirmed})[0]; len(alert.Without) != 1 {
+			f.t.Fatalf("it was judged without %v, want the hole", alert.Without)
+		}
+		f.lack(1)
+		f.runUntil(400)
+		if alert := f.want(life{confirmed})[0]; len(alert.Without) != 0 {
+			f.t.Errorf("it still names %v", alert.Without)
+		}
+	})
+}
+
+func TestATaskThatHasEndedDoesNotRecallAHoleThatWasFilled(t *testing.T) {
+	story(t, hot+" | clear manually", func(f *farm) {
+		f.cutOff(1, 5, 8)
+		f.runUntil(25)
+		f.restart()
+		f.runUntil(30)
+		f.replay(1, 5, 8)
+		f.runUntil(50)
+		f.SetRule("read nacelle temp | alert if above 71 | clear manually")
+		f.runUntil(52)
+		f.heatUp(1, 40, 41)
+		f.list(1, 40, 41)
+		f.runUntil(70)
+		if alert := f.want(life{confirmed})[0]; len(alert.Without) != 0 {
+			f.t.Errorf("it names %v", alert.Without)
+		}
 	})
 }

@@ -188,6 +188,7 @@ func (r *Runner) look(t *task, farm *state.State, view sight, now sample.Time, d
 		diff.hold(t.reviewAt)
 	}
 	if t.front != nil && t.secured >= t.until && len(t.front.changed)+len(t.front.unjudged)+len(t.reread) == 0 && t.reviewing.Empty() {
+		t.leaveHoles()
 		t.setFront(nil)
 	}
 }

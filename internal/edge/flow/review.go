@@ -169,8 +169,9 @@ func (r *Runner) beginReview(t *task, farm *state.State) func() *review {
 			v.believedThrough = min(v.believedThrough, f.Time) // The front is not following that episode.
 		}
 	}
-	clears, known := t.clears(farm), t.knownHoles(sample.Forever)
-	v.agreesFrom = max(max(late.To, since)+t.warmUp, lastWithout(v.believed, late))
+	clears, known := t.clears(farm), t.eachHole()
+	read := sample.Span{From: min(late.From, since-t.warmUp), To: late.To} // A hole in a run's warm-up is doubted as that run's start.
+	v.agreesFrom = max(max(late.To, since)+t.warmUp, lastWithout(v.believed, read))
 	v.ride = r.join(t, sample.Span{From: max(t.dataFrom, since-t.warmUp), To: min(t.judgedThrough(), v.agreesFrom)})
 	return func() *review {
 		v.run = newRun(&t.spec, since, t.warmUp, v.believed, clears)

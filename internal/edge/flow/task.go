@@ -114,7 +114,7 @@ type task struct {
 	// It was last reviewed in the view lookedIn, at lookedAt. The next time waits for lookPause.
 	lookedIn            uint64
 	lookedAt, lookPause sample.Time
-	// recalled is the holes that it was handed with its waiver, or that it leaves to its heirs.
+	// recalled is the holes that it was handed with its waiver, or that its front has left.
 	recalled []records.Skip
 	// staleThrough is the end of the last late span that the front's outputs lack.
 	staleThrough sample.Time

@@ -14,6 +14,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/windsnap/windsnap/internal/base/socket"
 	"github.com/windsnap/windsnap/internal/catalog"
 	"github.com/windsnap/windsnap/internal/edge/log"
 	"github.com/windsnap/windsnap/internal/net/batchproto"
@@ -33,6 +34,8 @@ const (
 	patience = 30 * time.Second
 	// turnPatience is the longest that a batch waits at the gate. A gateway leaves after 3 s with no acknowledgement.
 	turnPatience = 1500 * time.Millisecond
+	// lastPatience is for reading what a gateway sent before it hung up. It has most often sent that to another edge too.
+	lastPatience = 10 * time.Second
 	// complainEvery spaces the errors about unknown sensors.
 	complainEvery  = 10 * sample.Second
 	maxConnections = 4096
@@ -125,6 +128,7 @@ type gateway struct {
 	heard     atomic.Int64 // The uptime at the last message.
 	told      atomic.Int64 // The uptime at the last status.
 	ping      atomic.Pointer[ping]
+	isClosed  atomic.Bool   // Nothing more can be acknowledged, though much may be left to read in its buffers.
 	writing   chan struct{} // Full during a write. It guards out.
 	out       []byte
 }
@@ -301,6 +305,9 @@ func (g *gateway) take(ctx context.Context, body []byte) error {
 		refusal.Batch = g.batches
 		return refusal
 	}
+	if isResend := b.Span.To < sample.At(g.started)-backlogAge; isResend && g.isClosed.Load() {
+		return net.ErrClosed // Its gateway sends it once more, and would have to share the gate with a copy for each move.
+	}
 	if g.refill != nil {
 		g.refill.toldThrough.Store(int64(b.Span.To))
 	}
@@ -369,6 +376,9 @@ func (g *gateway) beat() {
 	default:
 		return
 	}
+	if g.isClosed.Load() {
+		return
+	}
 	if g.refill != nil {
 		g.refill.notice()
 	}
@@ -381,6 +391,14 @@ func (g *gateway) beat() {
 	g.out = s.Append(g.out[:0])
 	hasGoneQuiet := now-sample.Time(g.heard.Load()) > sample.Time(patience)
 	if hasGoneQuiet || g.started.Before(g.SlowSince()) || g.window.needsResend() || g.send(g.out) != nil {
+		g.close()
+	}
+}
+
+// close sends the gateway away. One that has hung up may have stopped for good, so what it sent is still read.
+func (g *gateway) close() {
+	g.isClosed.Store(true)
+	if !socket.HasEnded(g.socket) || g.conn.SetReadDeadline(time.Now().Add(lastPatience)) != nil {
 		g.conn.Close()
 	}
 }

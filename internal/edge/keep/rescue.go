@@ -71,6 +71,9 @@ func (k *Keeper) answerUnanswered(_ context.Context, q log.Query) (encoded []byt
 
 // Shelter returns once some kinds of some entries in this edge's log are on its disk, and on that of another that is on time.
 func (k *Rescuer) Shelter(ctx context.Context, entries []log.Entry, kinds sample.Kinds) error {
+	if len(entries) == 0 {
+		return nil
+	}
 	others := slices.DeleteFunc(k.edgesOnTime(), func(edge string) bool { return edge == k.Self })
 	if len(others) == 0 {
 		return errNoSecondDisk

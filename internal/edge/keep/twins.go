@@ -10,7 +10,8 @@ import (
 )
 
 // A twin gateway sends everything to two edges, so a lane's primary is offered each sample twice. It logs the first, and
-// acknowledges the second once that is on two disks. This only saves work: a repeat that it has forgotten is logged, and read as a resend.
+// acknowledges the second once that is on two disks. A repeat that it has forgotten is logged, and read as a resend.
+// That counts once, but is heard, so it can hide a silence: see journal/bugs/twin-old-copy.md.
 
 // A turbine's entries are remembered for twinsFor, up to mostTwinBytes.
 const twinsFor, mostTwinBytes = 30 * sample.Second, 8 << 20

@@ -19,7 +19,7 @@ func (n *Notice) ends(doubt *Notice) bool {
 	if doubt.Kind == Lost || n.Kind == Affirm {
 		return n.Kind == Affirm
 	}
-	return n.Kind == Resume && doubt.Gateway == n.Gateway || n.Kind == Unbind && doubt.isOf(n.Gateway, n.From)
+	return n.Kind == Resume && doubt.Gateway == n.Gateway || n.Kind == Unbind && doubt.isOf(n.Gateway, n.From) && !n.isApartFrom(doubt)
 }
 
 // isFreed reports whether a Doubt's connection has been unbound by some time.
@@ -70,11 +70,20 @@ type Connection struct {
 func (s *Sensor) Connections(changes []Change) (open []Connection) {
 	gateways := s.gateways(sample.Forever)
 	if len(gateways) < 2 || slices.Contains(gateways, 0) {
-		return s.connections(changes)
+		return s.legsConnections(changes)
 	}
 	for _, gateway := range gateways {
 		own := slices.DeleteFunc(slices.Clone(changes), func(c Change) bool { return c.Gateway != gateway })
-		open = append(open, s.ofGateway(gateway).connections(own)...)
+		open = append(open, s.ofGateway(gateway).legsConnections(own)...)
+	}
+	return open
+}
+
+// legsConnections follows each leg by itself.
+func (s *Sensor) legsConnections(changes []Change) []Connection {
+	open := slices.DeleteFunc(s.connections(changes), func(c Connection) bool { return c.affirm.Leg != 0 })
+	for _, leg := range s.legs(sample.Forever) {
+		open = append(open, s.OfLeg(leg).connections(changes)...)
 	}
 	return open
 }
@@ -133,5 +142,5 @@ func (c *Connection) weigh(doubts []Notice) (doubted bool) {
 func (c *Connection) End(alive sample.Time) Notice {
 	began := c.affirm.Time
 	t := min(max(began+1, c.Heard+1, min(alive, c.Replaced-sample.Second)), c.Replaced-1)
-	return Notice{Kind: Doubt, From: began, Time: t, Origin: c.affirm.Origin}
+	return Notice{Kind: Doubt, From: began, Time: t, Origin: c.affirm.Origin, Leg: c.affirm.Leg}
 }

@@ -24,6 +24,7 @@
 //
 // A connection vouches for a value with a Sparkplug birth, or by reporting it under a will. A value is confirmed by
 // that, or by a repeat that is Current. Unknown outranks unsure. A value that several origins have reported stands as the best of them has it.
+// The end of a connection on one of a twin's legs counts only while the other has none that stands.
 //
 // The package does no I/O and reads no clock. What it says depends only on the set of things that it was told.
 //

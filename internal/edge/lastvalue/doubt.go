@@ -37,7 +37,12 @@ func (n *Notice) isFarms() bool {
 }
 
 // isOutdated reports whether a Doubt or Lost is from a connection that another has replaced: an edge that was frozen logs those late.
-func (s *Sensor) isOutdated(doubt *Notice) bool { return s.AffirmedAt(doubt.Time) > doubt.From }
+func (s *Sensor) isOutdated(doubt *Notice) bool {
+	if doubt.Leg == 0 {
+		return s.AffirmedAt(doubt.Time) > doubt.From
+	}
+	return slices.ContainsFunc(s.notices.through(doubt.Time).after(doubt.From), func(n Notice) bool { return n.Kind == Affirm && !n.isApartFrom(doubt) })
+}
 
 // isAbout reports whether a Doubt or Lost is about a change.
 func (s *Sensor) isAbout(doubt *Notice, c *Change, lives *Lives) bool {
@@ -55,8 +60,8 @@ func (s *Sensor) isAbout(doubt *Notice, c *Change, lives *Lives) bool {
 	return doubt.Time > c.Arrived && lives.replayOf(doubt) == nil
 }
 
-// doubted returns the parts of a span in which a change is in doubt.
-func (s *Sensor) doubted(c *Change, held sample.Span, lives *Lives) (doubts sample.Spans) {
+// doubtedByAny returns the parts of a span in which some Doubt or Lost is about a change.
+func (s *Sensor) doubtedByAny(c *Change, held sample.Span, lives *Lives) (doubts sample.Spans) {
 	if len(s.notices) == 0 {
 		return nil
 	}
@@ -94,7 +99,7 @@ func since(t sample.Time) sample.Span { return sample.Span{From: t, To: sample.F
 
 // isLike reports whether two doubts end together.
 func (n *Notice) isLike(other *Notice) bool {
-	return n.Kind == other.Kind && n.Gateway == other.Gateway && (n.Kind == Lost || n.From == other.From)
+	return n.Kind == other.Kind && n.Gateway == other.Gateway && (n.Kind == Lost || n.From == other.From && n.Leg == other.Leg)
 }
 
 // doubtsInForce returns the last Affirm up to a time and, since that, those that unbind it, and the last Lost.

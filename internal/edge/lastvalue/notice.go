@@ -61,6 +61,8 @@ type Notice struct {
 	Value      float64 // Of a Report. For a stored Follow, see renamed.go.
 	// Lag is how far the farm times of an Affirm's connection are behind the edges' clocks. It is zero, or from 2 ms to MostLag either way.
 	Lag sample.Time
+	// Leg, unless zero, is the one of a twin's two whose connection it is about. See legs.go.
+	Leg uint32
 	// These place it in the order of arrival.
 	Arrived sample.Time
 	Entry   log.ID

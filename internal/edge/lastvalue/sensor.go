@@ -74,7 +74,7 @@ func (s *Sensor) InForce(t sample.Time, wills []Change, lives *Lives) []Notice {
 	}
 	suspects := slices.DeleteFunc(slices.Clone(s.suspects.through(t)), func(n Notice) bool { return n.From <= t })
 	all := slices.Concat(inForce, suspects, s.foundInForce(t), s.reportsInForce(t))
-	for _, n := range s.witnessesInForce(t, lives) {
+	for _, n := range append(s.witnessesInForce(t, lives), s.legsInForce(t, lives)...) {
 		if !slices.ContainsFunc(all, func(had Notice) bool { return had.Kind == n.Kind && byTime(had, n) == 0 }) {
 			all = append(all, n)
 		}

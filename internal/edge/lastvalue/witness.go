@@ -107,12 +107,12 @@ func (s *Sensor) with(test func(*Notice) bool) *Sensor {
 
 // ofGateway has only the notices of one gateway's connections.
 func (s *Sensor) ofGateway(gateway uint32) *Sensor {
-	return s.with(func(n *Notice) bool { return n.Gateway == gateway && n.isOfAConnection() })
+	return s.with(func(n *Notice) bool { return n.Gateway == gateway && (n.isOfAConnection() || n.Leg != 0) })
 }
 
 // lost returns the parts of a span in which a change is in doubt, whichever connections have ended.
 func (s *Sensor) lost(c *Change, held sample.Span, lives *Lives) sample.Spans {
-	return s.with(func(n *Notice) bool { return n.Kind == Affirm || !n.isOfAConnection() }).doubted(c, held, lives)
+	return s.with(func(n *Notice) bool { return n.Kind == Affirm || !n.isOfAConnection() }).doubtedByAny(c, held, lives)
 }
 
 // gateways returns the last few whose connections have vouched for the sensor by a time.

@@ -21,6 +21,9 @@ const (
 // ErrUnreachable reports a call to an edge that is out of reach, or went so meanwhile.
 var ErrUnreachable = errors.New("out of reach")
 
+// ErrUnknownCall reports a call to an edge whose release lacks it.
+var ErrUnknownCall = errors.New("its release lacks that call")
+
 // Method is a call that every edge answers.
 type Method[Request, Reply any] struct {
 	mesh   *Mesh
@@ -65,6 +68,9 @@ func (method *Method[Request, Reply]) Call(ctx context.Context, to string, reque
 	}
 	var out outcome[Reply]
 	body, err := method.mesh.call(ctx, to, method.lane, method.kind, records.Marshal(request))
+	if err == nil && len(body) == 0 {
+		err = ErrUnknownCall
+	}
 	if err == nil {
 		err = records.Unmarshal(body, &out)
 	}

@@ -245,6 +245,7 @@ func (m *Mesh) serve(ctx context.Context, listener net.Listener, bringsReplies b
 				return
 			}
 			p.missed.Store(0)
+			p.heardAt.Store(int64(time.Since(m.started)))
 			if first && bringsReplies {
 				p.failCalls() // The peer may have dropped their replies with its last connection, and nothing else shows that.
 			}

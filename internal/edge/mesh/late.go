@@ -1,5 +1,7 @@
 package mesh
 
+import "time"
+
 // lateAfter is the fewest beats of silence that a peer which works seldom has.
 const lateAfter = 2
 
@@ -8,4 +10,10 @@ const lateAfter = 2
 func (m *Mesh) IsLate(name string) bool {
 	p := (*m.peers.Load())[name]
 	return name != m.self && (p == nil || p.missed.Load() >= lateAfter || !p.reachable.Load() || m.shuns(name))
+}
+
+// HasHeard reports whether a peer has sent anything within some time.
+func (m *Mesh) HasHeard(name string, within time.Duration) bool {
+	p := (*m.peers.Load())[name]
+	return p != nil && time.Since(m.started)-time.Duration(p.heardAt.Load()) < within
 }

@@ -101,6 +101,7 @@ const (
 	Parked
 	Bundle
 	Upgrade
+	Knows
 )
 
 // Mesh is one edge's end. Register all handlers before Run.
@@ -136,6 +137,7 @@ type peer struct {
 	lanes      [2]*lane // Messages, and calls.
 	stop       context.CancelFunc
 	missed     atomic.Int32 // Beats since it was last heard.
+	heardAt    atomic.Int64 // The time.Duration from the mesh's start to its last frame.
 	handling   atomic.Int32 // Its frames that are being dispatched.
 	reachable  atomic.Bool
 	generation atomic.Uint64

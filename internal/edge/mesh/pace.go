@@ -156,7 +156,7 @@ func (m *Mesh) patienceWith(name string, kind Kind) time.Duration {
 	switch {
 	case !m.shuns(name):
 		return callTimeout
-	case slices.Contains([]Kind{Inspect, Refusals, Connections, Accounts, ShowAccounts}, kind):
+	case slices.Contains([]Kind{Inspect, Refusals, Connections, Accounts, ShowAccounts, Knows}, kind):
 		return time.Second
 	}
 	return 0

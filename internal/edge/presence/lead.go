@@ -41,14 +41,11 @@ type lead struct {
 	lastHad       time.Time
 	// stuck counts those at which its leader could commit nothing, or left work with an edge that has gone.
 	stuck int
-	// spell rises at each break in being led, and proved is whether it has been shown to have caught up since.
-	// To be led doesn't show that: a machine that was frozen wakes up believing so, and hears old messages first.
-	spell     int
-	proved    bool
+	// currentAt is when it last had every change. To be led doesn't show that: a machine that crawls, or was frozen, hears old messages.
 	currentAt time.Time
 }
 
-func (l *lead) step(now time.Time, self string, sight *Sight, live map[string]uint64, wasFrozen bool) {
+func (l *lead) step(now time.Time, self string, sight *Sight, live map[string]uint64) {
 	_, reachesLeader := sight.InReach[sight.Leader]
 	reachesMost := 2*len(sight.InReach) > len(sight.Members)
 	if sight.Beat {
@@ -70,13 +67,6 @@ func (l *lead) step(now time.Time, self string, sight *Sight, live map[string]ui
 	// One that goes on is no election: the farm may have gone on with members that this edge doesn't know.
 	electing := now.Sub(l.lastHad) < LongestElection && !someHearsMore(self, sight)
 	l.inTouch = l.sound && (l.leader != "" || electing)
-
-	if wasFrozen || l.state() != Led {
-		l.spell, l.proved = l.spell+1, false
-	}
-	if l.proved {
-		l.currentAt = now
-	}
 }
 
 // isStuck reports whether the ledger has had its time to place the work, and has not.
@@ -146,16 +136,16 @@ func (l *lead) state() Lead {
 	return Led
 }
 
-// Unproved reports whether the edge must show that it has all that its farm has committed. It then gives the spell to Prove.
-func (j *Judge) Unproved() (spell int, must bool) {
+// Unproved reports whether it is time for the edge to show again that it has all that its farm has committed.
+func (j *Judge) Unproved(now time.Time) bool {
 	j.mu.Lock()
 	defer j.mu.Unlock()
-	return j.lead.spell, j.lead.state() == Led && !j.lead.proved
+	return j.lead.state() == Led && now.Sub(j.lead.currentAt) >= CurrentFor/4
 }
 
-// Prove takes the ledger's word that the edge has all that was committed by some time of a spell.
-func (j *Judge) Prove(spell int, asked time.Time) {
+// Prove takes the ledger's word that the edge has all that was committed by some time.
+func (j *Judge) Prove(asked time.Time) {
 	j.mu.Lock()
 	defer j.mu.Unlock()
-	j.lead.proved, j.lead.currentAt = spell == j.lead.spell, asked
+	j.lead.currentAt = asked
 }

@@ -130,7 +130,7 @@ func (j *Judge) Step(now time.Time, sight Sight) {
 	at, arrived := sample.At(now), sample.Time(j.arrived.Load())
 	woke := j.freezes.Last(now).To
 	wasFrozen := woke != j.woke
-	j.lead.step(now, j.self, &sight, j.placing.live, wasFrozen)
+	j.lead.step(now, j.self, &sight, j.placing.live)
 	if wasFrozen || !sameEdges(sight.InReach, j.sight.InReach) {
 		j.calm.steadySince = now
 	}

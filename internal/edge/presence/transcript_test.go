@@ -62,8 +62,7 @@ type edge struct {
 	status          presence.Status
 	stopped, frozen bool
 	disk            presence.Diary
-	asked           time.Time // For a proof, in spell.
-	spell           int
+	asked           time.Time     // For a proof.
 	delay           time.Duration // What it adds to each trip.
 }
 
@@ -136,10 +135,9 @@ func (f *farm) befall(verb, name string) {
 	case "fill", "free":
 		e.status.Stalled, e.status.Voteless = verb == "fill", verb == "fill"
 	case "ask":
-		e.spell, _ = e.Unproved()
 		e.asked = f.now
 	case "answer":
-		e.Prove(e.spell, e.asked)
+		e.Prove(e.asked)
 	default:
 		panic("no verb is called " + verb)
 	}

@@ -16,6 +16,7 @@
 //
 // A program may write or send only what the release of Store.Formats reads, since it may yet go back to that one, and works beside it meanwhile.
 // MakeFinal raises that number. A release that changes a format therefore writes the new one only once Formats has reached its records.Release.
+// The test in internal/testbed/formats fails on any that is new, until it is listed as held back.
 package program
 
 import (

@@ -54,7 +54,7 @@ func (all *lagging) note(e part, shape Shape) {
 		}
 	case e.Form != log.Field || e.Flags != 0 || max(lag, e.Span.Len()) > slowestKept: // A copy can span a whole step.
 	case lag > records.OnTime:
-		if !shape.OnChange {
+		if !shape.OnChange && !e.hasOnlyCopies(shape.Kind) {
 			all.of(0).add(e.Span.From, e.Span, e.Arrived)
 		}
 	case shape.OnChange:
@@ -62,6 +62,17 @@ func (all *lagging) note(e part, shape Shape) {
 	default:
 		all.of(0).notePrompt(e.Arrived)
 	}
+}
+
+// hasOnlyCopies reports whether a twin's other leg had brought all its samples of a kind.
+func (p part) hasOnlyCopies(kind sample.KindID) (has bool) {
+	for r := range readingsOf(p.entry(), kind) {
+		if r.IsSample() && !r.lags() {
+			return false
+		}
+		has = has || r.lags()
+	}
+	return has
 }
 
 // signer returns the gateway whose signs of life it has for a kind, or zero.

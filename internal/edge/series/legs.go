@@ -72,9 +72,9 @@ func (t *tie) isAt(l *logged) bool { return t != nil && t.time == l.Time && t.of
 // keptAt returns the samples of a farm time that none is later than.
 func (s *sensor) keptAt(farm sample.Time) []logged { return s.kept[countThrough(s.kept, farm-1):] }
 
-// stateOf returns that of a sample's leg. It takes all that the message says of that time.
-func (s *sensor) stateOf(said []logged) *legState {
-	first := &said[0]
+// stateOf returns that of a message's leg.
+func (s *sensor) stateOf(m message) *legState {
+	said, first := m.said, &m.said[0]
 	kept := s.keptAt(first.Farm())
 	if !s.tie.isAt(first) { // No leg has had more than the first of them.
 		s.tie = &tie{first.Time, first.Offset, map[Leg]*legState{}}
@@ -85,7 +85,7 @@ func (s *sensor) stateOf(said []logged) *legState {
 	p := s.tie.legs[first.legName()]
 	if p == nil {
 		p = new(legState)
-		if s.tie.legs[first.legName()] = p; first.leg()&unsettledLeg != 0 {
+		if s.tie.legs[first.legName()] = p; hasNewName(*first) && !m.isNoSequel {
 			p.said, p.passed = slices.Clone(said[:overlap(kept, said)]), len(kept)
 		}
 	}
@@ -94,7 +94,7 @@ func (s *sensor) stateOf(said []logged) *legState {
 
 // newOnLeg moves a leg past what a message says of one time, and returns the end of that which no leg has brought before.
 func (s *sensor) newOnLeg(m message) (fresh []logged, p *legState) {
-	p = s.stateOf(m.said)
+	p = s.stateOf(m)
 	fresh = m.after(p.said)
 	p.said = append(p.said, fresh...)
 	for kept := s.keptAt(m.said[0].Farm()); len(fresh) > 0 && p.passed < len(kept); p.passed++ {

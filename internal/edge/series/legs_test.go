@@ -140,3 +140,22 @@ func TestALegIsStoredWhereAnEarlierReleaseDoesNotLook(t *testing.T) {
 	expect(t, r.reader(), uint64(IsNew)<<48)
 	expect(t, slices.Collect(Readings(AppendReadings(nil, []Reading{r})))[0], r)
 }
+
+// The other leg's end may be logged already, beyond what News reads.
+func TestTheEndOfOneLegsConnectionIsNewsWhileTheOtherStands(t *testing.T) {
+	s := story{shape: switches}
+	of := func(leg uint32, t sample.Time, mode Mode) Reading {
+		r := Reading{Time: t0 + t + 1, Gateway: 1, Catalog: uint32(LegOf(leg)), Mode: mode}
+		if mode == Doubt {
+			r.Value = float64(t / ms)
+		}
+		return r
+	}
+	on := says(0, 1)
+	on.Gateway = 1
+	s.send(0, on, of(1, 0, Affirm), of(2, 0, Affirm))
+	end := s.send(10*second, of(1, 10*second, Doubt))
+	s.expectHoles(t, between(0, 20*second), "")
+	news, _ := News(s.entries[:1], end, s.shape)
+	expect(t, news.To, sample.Forever)
+}

@@ -142,6 +142,7 @@ type state struct {
 	value                 uint64
 	origin                lastvalue.Origin
 	unsure                int // How many reasons it has.
+	legs                  int // How many stand, which may outweigh a later Doubt.
 	quality               sample.Quality
 	doubted, followed     bool
 }
@@ -163,7 +164,7 @@ func (g *group) states(t sample.Time) []state {
 		states[i] = state{
 			time: change.at(), offset: change.Offset, arrived: change.arrived, affirmed: s.value.AffirmedAt(t),
 			value: math.Float64bits(change.Value), quality: change.Quality, origin: change.origin(),
-			doubted: len(v.Doubted) > 0, unsure: len(v.Unsure), followed: isWatched,
+			doubted: len(v.Doubted) > 0, unsure: len(v.Unsure), followed: isWatched, legs: s.value.StandingLegs(t),
 		}
 	}
 	return states

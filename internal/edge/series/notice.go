@@ -41,6 +41,9 @@ func (r *Reading) origin() lastvalue.Origin {
 
 func (l *logged) notice(kind lastvalue.Kind) lastvalue.Notice {
 	n := lastvalue.Notice{Kind: kind, Origin: l.origin(), Traits: l.Traits, From: l.Farm(), Time: l.Farm(), Arrived: l.arrived, Entry: l.entry, Place: l.place}
+	if kind != lastvalue.Report {
+		n.Leg = uint32(l.leg())
+	}
 	switch {
 	case kind == lastvalue.Report || kind == lastvalue.Follow:
 		n.Value = l.Value
@@ -60,7 +63,7 @@ func (l *logged) notice(kind lastvalue.Kind) lastvalue.Notice {
 func NoticeOf(n lastvalue.Notice) Reading { return loggedOf(&n, 0).Reading }
 
 func loggedOf(n *lastvalue.Notice, sensor int) logged {
-	r := Reading{Time: n.Time, Gateway: n.Gateway, Source: n.Source, Traits: n.Traits, Sensor: uint16(sensor), Mode: modes[n.Kind]}
+	r := Reading{Time: n.Time, Gateway: n.Gateway, Source: n.Source, Traits: n.Traits, Catalog: n.Leg, Sensor: uint16(sensor), Mode: modes[n.Kind]}
 	switch n.Kind {
 	case lastvalue.Report, lastvalue.Follow:
 		r.Value = n.Value

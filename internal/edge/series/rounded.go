@@ -13,10 +13,12 @@ import (
 //   - If they are just so many, a message that begins as the last one ended is new.
 //   - If there are as many without all that look like copies, those are copies.
 //   - A leg that has them all gives their order: the first, unless only a later one shows where the second begins.
+//   - A leg with a new name may be another's sequel, and is not counted, unless it says again what another has said.
 //   - Otherwise the count proves nothing. A resend is then a message that repeats the latest samples, or begins the second again.
 
-// mostCounted bounds that work, which is done again for each message. More are of a clock that has stopped.
-const mostCounted = 1024
+// mostCounted bounds that work, which is done again for each message. It leaves room for two legs, two runs and resends.
+// More are of a clock that has stopped.
+func (s *sensor) mostCounted() int { return max(1024, 8*s.perSecond()) }
 
 // verdict is what the count says of a sample.
 type verdict uint8
@@ -25,6 +27,7 @@ const (
 	uncounted verdict = iota
 	isOwn
 	isCopy
+	isNoSequel // Only that is known of its leg.
 )
 
 // perSecond returns how many samples fill a rounded time, or zero if they are too few to share one.
@@ -43,27 +46,44 @@ func (s *sensor) mayShare(l *logged) bool {
 // mayGetMore reports whether a kept sample's time is a rounded one, as it or the one before shows. More of that time would be served
 // just after it. So nothing beyond it may be given as whole, or their lack would show as no hole.
 func (s *sensor) mayGetMore(i int) bool {
-	shares := func(i int) bool { return i > 0 && s.kept[i].nudge > 0 && s.kept[i].Time == s.kept[i-1].Time }
-	return s.mayShare(&s.kept[i]) && (shares(i) || shares(i-1) && s.mayShare(&s.kept[i-1]))
+	return s.mayShare(&s.kept[i]) && (s.shares(i) || i > 0 && s.mayShare(&s.kept[i-1]) && s.shares(i-1))
+}
+
+// shares reports whether a kept sample has its time in common with the one before, or with much of a second's samples of its own value.
+func (s *sensor) shares(i int) bool {
+	l := &s.kept[i]
+	if i > 0 && l.nudge > 0 && l.Time == s.kept[i-1].Time {
+		return true
+	}
+	return countThrough(s.resends, l.Farm())-countThrough(s.resends, l.Farm()-1) >= s.perSecond()/2
 }
 
 func isOfBirth(l logged) bool { return l.Mode == Last }
 
+func hasNewName(l logged) bool { return l.leg()&unsettledLeg != 0 }
+
 // needsRecount reports whether some samples that follow the settled ones may change what the count says of those.
 func (s *sensor) needsRecount(added []logged) bool {
 	last := &s.kept[s.settled-1]
-	if !s.mayShare(last) || !slices.ContainsFunc(added, func(l logged) bool { return l.Farm() == last.Farm() }) {
+	if s.perSecond() == 0 || !slices.ContainsFunc(added, func(l logged) bool { return l.Farm() == last.Farm() }) {
 		return false
 	}
 	kept, resends := s.kept[countThrough(s.kept[:s.settled], last.Farm()-1):], s.resends[countThrough(s.resends, last.Farm()-1):]
 	all := len(kept) + len(resends) // Those added are among the first.
-	return all-len(added) <= mostCounted && (all >= s.perSecond() || slices.ContainsFunc(kept, isOfBirth) || slices.ContainsFunc(resends, isOfBirth))
+	if !s.mayShare(last) {
+		return all-len(added) <= s.mostCounted() && (slices.ContainsFunc(kept, isOfBirth) || slices.ContainsFunc(resends, isOfBirth))
+	}
+	isOdd := func(l logged) bool { return isOfBirth(l) || hasNewName(l) }
+	return all-len(added) <= s.mostCounted() && (all >= s.perSecond() || slices.ContainsFunc(kept, isOdd) || slices.ContainsFunc(resends, isOdd))
 }
 
 // count takes all samples of one time, in order of arrival. It returns a verdict for each, or nil.
 func (s *sensor) count(all []logged) []verdict {
-	if len(all) < 2 || len(all) > mostCounted || !s.mayShare(&all[0]) {
+	if len(all) < 2 || len(all) > s.mostCounted() || s.perSecond() == 0 {
 		return nil
+	}
+	if !s.mayShare(&all[0]) {
+		return birthsOutOfTurn(all)
 	}
 	verdicts, isShared := make([]verdict, len(all)), !isSteady(all)
 	var legs [][]int // The places of each one's samples.
@@ -79,15 +99,25 @@ func (s *sensor) count(all []logged) []verdict {
 		}
 	}
 	var whole []int // A leg that has the whole second.
-	for _, places := range legs {
-		var start, sent []logged
+	sentBy := make([][]logged, len(legs))
+	for leg, places := range legs {
 		for _, i := range places {
-			sent = append(sent, all[i])
+			sentBy[leg] = append(sentBy[leg], all[i])
 		}
+	}
+	for leg, places := range legs {
+		var start []logged
+		sent := sentBy[leg]
 		if first := all[legs[0][0]]; !sent[0].opens && !repeats(first, sent[0]) { // A primary logs a time's first sample only once. See WithoutRepeats.
 			start = []logged{first}
 		}
-		counted := countLeg(start, sent, s.perSecond())
+		var counted []verdict
+		if !mayBeSequel(sentBy[:leg], sent, s.perSecond()) {
+			counted = countLeg(start, sent, s.perSecond())
+			for _, i := range places {
+				verdicts[i] = isNoSequel
+			}
+		}
 		for i, v := range counted {
 			verdicts[places[i]] = v
 		}
@@ -107,6 +137,52 @@ func (s *sensor) count(all []logged) []verdict {
 		}
 	}
 	return verdicts
+}
+
+// birthsOutOfTurn is count for a time that is no whole second. Two samples there may be of two runs, so it takes three in one message to show that it is shared.
+func birthsOutOfTurn(all []logged) (verdicts []verdict) {
+	if !slices.ContainsFunc(all, isOfBirth) {
+		return nil
+	}
+	for rest := all; len(rest) > 0; {
+		sent := rest[:lengthOf(rest, func(l *logged) bool { return l.entry == rest[0].entry })]
+		rest = rest[len(sent):]
+		said := slices.CompactFunc(slices.DeleteFunc(slices.Clone(sent), isOfBirth), repeats)
+		for i := 0; i < len(all) && len(said) > 2; i++ {
+			if isOfBirth(all[i]) && indexOfRun(said, all[i:i+1]) >= 0 {
+				if verdicts == nil {
+					verdicts = make([]verdict, len(all))
+				}
+				verdicts[i] = isCopy
+			}
+		}
+	}
+	return verdicts
+}
+
+// mayBeSequel reports whether a leg may be one of the earlier ones, which goes on under a new name. It is not if it has two of
+// another's values or more, and keeps to those as far as both go. But samples that make just a whole second together are all new.
+func mayBeSequel(earlier [][]logged, sent []logged, full int) bool {
+	if len(earlier) == 0 || !slices.ContainsFunc(sent, hasNewName) {
+		return false
+	}
+	own := withoutResends(sent)
+	return len(own) < 2 || !slices.ContainsFunc(earlier, func(other []logged) bool {
+		if other[0].opens && len(other)+len(sent) == full {
+			return false
+		}
+		other = withoutResends(other)
+		return overlap(other, own) > 1 || indexOfRun(other, own) >= 0
+	})
+}
+
+// withoutResends returns what a leg's messages say, as far as none repeats the latest.
+func withoutResends(sent []logged) (said []logged) {
+	for len(sent) > 0 {
+		n := lengthOf(sent, func(l *logged) bool { return l.entry == sent[0].entry })
+		said, sent = append(said, messageOf(sent[:n], nil).after(said)...), sent[n:]
+	}
+	return said
 }
 
 // resentStarts returns the places of a leg's samples that begin their second again. A message that comes to it from an earlier time has its start.
@@ -173,7 +249,7 @@ func hasEach(all []logged, verdicts []verdict, one, other []int) bool {
 
 // countLeg is count for what one leg has sent after some start.
 func countLeg(start, sent []logged, full int) []verdict {
-	if len(start)+len(sent) < full || slices.ContainsFunc(sent, func(l logged) bool { return l.leg()&unsettledLeg != 0 }) {
+	if len(start)+len(sent) < full {
 		return nil
 	}
 	verdicts := slices.Repeat([]verdict{isOwn}, len(sent))
@@ -266,8 +342,9 @@ func indexOfRun(list, run []logged) int {
 
 // message is what one entry says of one sensor and time, on one leg.
 type message struct {
-	said      []logged // Without the copies that the count has found, and with a steady value once.
-	isCounted bool
+	said       []logged // Without the copies that the count has found, and with a steady value once.
+	isCounted  bool
+	isNoSequel bool
 }
 
 // messageOf takes its samples, and their verdicts if they have any.
@@ -275,6 +352,7 @@ func messageOf(sent []logged, verdicts []verdict) message {
 	m := message{said: sent}
 	if verdicts != nil {
 		m = message{isCounted: slices.Contains(verdicts[:len(sent)], isOwn)}
+		m.isNoSequel = m.isCounted || slices.Contains(verdicts[:len(sent)], isNoSequel)
 		for i, l := range sent {
 			if verdicts[i] != isCopy {
 				m.said = append(m.said, l)
@@ -300,8 +378,15 @@ func (m message) after(before []logged) []logged {
 func (g *group) roundedIn(span sample.Span) (rounded sample.Spans) {
 	for i := range g.sensors {
 		s := &g.sensors[i]
-		near := s.kept[countThrough(s.kept, span.From-g.shape.reach()):countThrough(s.kept, min(span.To+g.shape.reach(), sample.Forever))]
-		if lengthOf(near, s.mayShare) < len(near) || !slices.ContainsFunc(near, func(l logged) bool { return l.nudge > 0 }) {
+		from, to := countThrough(s.kept, span.From-g.shape.reach()), countThrough(s.kept, min(span.To+g.shape.reach(), sample.Forever))
+		near := s.kept[from:to]
+		if lengthOf(near, s.mayShare) < len(near) {
+			continue
+		}
+		for from < to && !s.shares(from) {
+			from++
+		}
+		if from == to {
 			continue
 		}
 		for _, l := range near {

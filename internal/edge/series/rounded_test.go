@@ -13,7 +13,7 @@ import (
 )
 
 // Each word is a message: the edge that took it, and its samples of one second. Edges from X on take a twin's second leg.
-// A < is a sample of the second before, and a * marks the next as a birth's.
+// A < is a sample of the second before, and a * marks the next as a birth's. A ? for the colon says that the farm has not seen the leg's name.
 func TestTheRateTellsCopiesFromReturnsInARoundedTime(t *testing.T) {
 	for name, c := range map[string]struct{ messages, want string }{
 		"an edge wakes with an old message":        {"F:a F:bcdefghij E:a", "abcdefghij"},
@@ -45,6 +45,16 @@ func TestTheRateTellsCopiesFromReturnsInARoundedTime(t *testing.T) {
 		"and its start is in a longer message":     {"E:<abcdefghij E:<abklmnopqr", "abcdefghijabklmnopqr"},
 		"a resend comes before a second run":       {"E:<a E:bcdefghij E:<a E:<klmnopqrst", "abcdefghijklmnopqrst"},
 		"a resend in a second that lacks samples":  {"E:ab F:ab F:c", "abc"},
+		"a new name follows a leg that is ahead":   {"E:a E:bcdef X?bcd X?ef", "abcdef"},
+		"and both are new":                         {"E?abcdef X?abc X?def", "abcdef"},
+		"and it takes the lead":                    {"E?a E?bcdef X?bcd X?ef X?gbh E?gbh E?i X?i", "abcdefgbhi"},
+		"or is far ahead":                          {"E?abc X?a X?bcdefg E?d", "abcdefg"},
+		"or sends a message again":                 {"E?abcdef X?bcd X?bcd X?ef", "abcdef"},
+		"and the first resends out of turn":        {"E?a E?bcdef X?bcd X?ef X?gbh E?gbhi X?i E?bcd", "abcdefgbhi"},
+		"or sends single samples":                  {"E:<abcdefghij X?a X?b X?c", "abcdefghij"},
+		"a new name has the whole second":          {"E:<ab X?a X?b X?a X?b X?cdefgh", "ababcdefgh"},
+		"a leg goes on under a new name":           {"E:<abc X?b X?d", "abcbd"},
+		"and repeats the second's first half":      {"E:<ababa X?b X?a X?b X?a X?b", "ababababab"},
 	} {
 		s := story{shape: tenHertz}
 		for i, word := range strings.Fields(c.messages) {
@@ -61,6 +71,9 @@ func TestTheRateTellsCopiesFromReturnsInARoundedTime(t *testing.T) {
 				}
 				if strings.Contains(c.messages, "X") {
 					r.SetLeg(LegOf(uint32(word[0] / 'X')))
+				}
+				if word[1] == '?' {
+					r.SetLeg(r.leg().AsNew())
 				}
 				message = append(message, r)
 			}
@@ -80,7 +93,7 @@ func TestTheRateTellsCopiesFromReturnsInARoundedTime(t *testing.T) {
 					got += fmt.Sprintf("%c", int(value))
 				}
 				if got != c.want {
-					t.Fatalf("%s, in order %d: %s, want %s", name, seed, got, c.want)
+					t.Errorf("%s, in order %d: %s, want %s", name, seed, got, c.want)
 				}
 			}
 		}
@@ -174,9 +187,10 @@ func TestALaggingLegsCopiesOfRoundedTimesAreNotHeard(t *testing.T) {
 	expect(t, len(pointsOf(s.read(between(0, 20*second)).Runs, 0)), 20)
 }
 
-// A flush ends within a second. The next comes before the feed goes on without it, or after.
+// A flush ends within a second. The next comes before the feed goes on without it, or after. In one case, the value has been steady until then.
 func TestTheRestOfARoundedSecondIsGivenOrLiesInAHole(t *testing.T) {
-	for _, cut := range []sample.Time{101, 105} {
+	for _, c := range []struct{ cut, steadyThrough sample.Time }{{101, 0}, {105, 0}, {101, 100}, {105, 104}} {
+		cut := c.cut
 		for _, pause := range []sample.Time{second, 20 * second} {
 			s := story{shape: tenHertz}
 			f := NewFeed(s.shape, nil, t0)
@@ -195,7 +209,7 @@ func TestTheRestOfARoundedSecondIsGivenOrLiesInAHole(t *testing.T) {
 					now += pause
 				}
 				advance(now)
-				f.Add(s.send(now, says(n/10*second, float64(n))))
+				f.Add(s.send(now, says(n/10*second, float64(max(n, c.steadyThrough)))))
 				advance(now)
 			}
 			advance(60 * second)
@@ -230,5 +244,61 @@ func TestAFirstRunsCopyDoesNotVouchForTheSameValueInASecond(t *testing.T) {
 		if !slices.ContainsFunc(stretch.Caveats, func(c records.Caveat) bool { return c.Timing == records.Unverified && c.Span.Has(p.Time) }) {
 			t.Errorf("%v came 15 s late, and has no mark", p.Value)
 		}
+	}
+}
+
+// The sensor has 1 kHz. Its twin's second leg lags, and the first sends one message again out of turn. Some values are steady for a while.
+func TestTheFastestSensorsRoundedSamplesAreCounted(t *testing.T) {
+	const hz, seconds, most = 1000, 4, 70
+	s := story{shape: tenHertz}
+	s.shape.Period = second / hz
+	var all []Reading
+	var want []float64
+	for n := range hz * seconds {
+		value := float64(n - n%3)
+		if all = append(all, says(sample.Time(1+n/hz)*second, value)); n%3 == 0 || n%hz == 0 {
+			want = append(want, value)
+		}
+	}
+	send := func(at sample.Time, leg Leg, from int) {
+		var message []Reading
+		for _, r := range all[from:min(from+most, len(all))] {
+			message = append(message, on(leg, r))
+		}
+		s.send(at, message...)
+	}
+	for from := 0; from < len(all); from += most {
+		at := second + sample.Time(from+most)*ms
+		if send(at, legA, from); from%hz > 900 {
+			send(at+ms, legA, from-5*most)
+		}
+		send(at+200*ms, legB, from)
+	}
+	slices.SortFunc(s.entries, func(a, b log.Entry) int { return byArrival(arrivalOf(&a), arrivalOf(&b)) })
+	g := &group{shape: s.shape}
+	for i := range s.entries { // As a feed does.
+		g.addAll(s.entries[i : i+1])
+		g.sensors[0].forget(t0)
+	}
+	for _, stretch := range []Stretch{s.read(between(0, 6*second)), g.read(between(0, 6*second), false)} {
+		if got := valuesOf(pointsOf(stretch.Runs, 0)); !slices.Equal(got, want) {
+			t.Errorf("%d samples are kept, want %d", len(got), len(want))
+		}
+	}
+}
+
+// The gateway shifts its times after it has rounded them, so they are shared, but are not whole seconds.
+func TestABirthKeepsItsPlaceAmongSamplesOfAnyOneTime(t *testing.T) {
+	const at = second + 100*ms
+	s, birth := story{shape: tenHertz}, says(at, 2)
+	birth.Mode = Last
+	s.send(2*second, birth)
+	s.send(2*second+ms, says(at, 1), says(at, 2), says(at, 3))
+	g := &group{shape: s.shape}
+	for i := range s.entries {
+		g.addAll(s.entries[i : i+1])
+	}
+	for _, stretch := range []Stretch{s.read(between(0, 2*second)), g.read(between(0, 2*second), false)} {
+		expect(t, fmt.Sprint(valuesOf(pointsOf(stretch.Runs, 0))), "[1 2 3]")
 	}
 }

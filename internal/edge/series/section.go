@@ -24,7 +24,7 @@ type Reading struct {
 	Source uint32
 	// Status is a sample's OPC UA status code. Zero is plainly good, or none. A gateway's change has none: see SetSent.
 	Status uint32
-	// Catalog is the version by which an edge read the turbine itself, or zero. A twin's sample has its Leg there.
+	// Catalog is the version by which an edge read the turbine itself, or zero. A twin's sample or notice has its Leg there.
 	Catalog uint32
 	// Session tells apart the edges that read a turbine themselves, and ranks them. It is zero for a gateway's sample.
 	Session uint16

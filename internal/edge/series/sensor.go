@@ -261,8 +261,11 @@ func (s *sensor) forget(t sample.Time) {
 		s.settled = len(s.kept)
 		s.hasRivals = s.hasRivals && hasSeveralSessions(s.kept)
 	}
-	// A gateway that polls may repeat one sample without end.
-	const mostResends = 1024
+	// A gateway that polls may repeat one sample without end. But the count of a rounded second needs all of its own.
+	mostResends := 1024
+	if n := len(s.resends); n > mostResends && s.mayShare(&s.resends[n-1]) {
+		mostResends = s.mostCounted() * int(1+(s.resends[n-1].Farm()-s.resends[0].Farm())/sample.Second)
+	}
 	if len(s.resends) > mostResends {
 		last := s.resends[len(s.resends)-1]
 		s.resends = append(slices.DeleteFunc(s.stepsOfLegs(sample.Span{To: sample.Forever}), func(l logged) bool { return byTime(l, last) == 0 }), last)

@@ -77,7 +77,7 @@ func (s *stamped) unpack(first, count int) (samples [][]dating.Sample, carried [
 		s.gateway[r.Sensor] = cmp.Or(r.Gateway, sender, s.gateway[r.Sensor])
 		s.source[r.Sensor] = r.Source
 		if i := int(r.Sensor) - first; 0 <= i && i < count {
-			as.Stamp, as.Offset, as.Says = r.Time, r.Offset, r.says()
+			as.Stamp, as.Offset, as.Says, as.IsBirth = r.Time, r.Offset, r.says(), r.Mode == Last
 			samples[i] = append(samples[i], as)
 		}
 	}

@@ -92,9 +92,8 @@ func (s *sieve) sift(kind sample.KindID, section []byte) bool {
 			}
 			continue
 		}
-		i := slices.IndexFunc(same, func(one earlierSample) bool { return isSameSample(one.Reading, in.Reading) })
-		isOther := func(one earlierSample) bool { return !isSameSample(one.Reading, in.Reading) }
-		if i < 0 || in.MayBeRounded() && slices.ContainsFunc(same, isOther) { // Only its leg shows whether its value has returned.
+		i, hasOther := placeAmong(same, in.Reading)
+		if i < 0 || hasOther && in.MayBeRounded() { // Only its leg shows whether its value has returned.
 			return false
 		}
 		if hasRepeats = true; !slices.Contains(s.used, same[i].of) {
@@ -108,6 +107,19 @@ func (s *sieve) sift(kind sample.KindID, section []byte) bool {
 		s.left, s.data = append(s.left, kind), log.AppendSection(s.data, kind, AppendReadings(nil, s.readings))
 	}
 	return true
+}
+
+// placeAmong returns that of the first of some samples that is a copy of another, or -1, and whether any is not.
+func placeAmong(same []earlierSample, r Reading) (place int, hasOther bool) {
+	place = -1
+	for i := range slices.Backward(same) {
+		if isSameSample(same[i].Reading, r) {
+			place = i
+		} else {
+			hasOther = true
+		}
+	}
+	return place, hasOther
 }
 
 // markLagging returns an entry whose copies of the other leg's samples say so. They are needed for the count of a rounded second,
@@ -179,7 +191,7 @@ func appendEarlier(had []earlierSample, earlier []*log.Entry, kind sample.KindID
 // atTimeOf returns the place of a sample among others, and those that have its sensor and time. It looks from some place on, as samples come in that order.
 func atTimeOf(had []earlierSample, from int, r *Reading) (place int, same []earlierSample) {
 	if place = from; place > 0 && bySensorAndTime(&had[place-1].Reading, r) >= 0 {
-		place, _ = slices.BinarySearchFunc(had, r, func(one earlierSample, r *Reading) int { return bySensorAndTime(&one.Reading, r) })
+		place, _ = slices.BinarySearchFunc(had, *r, func(one earlierSample, r Reading) int { return bySensorAndTime(&one.Reading, &r) }) // A pointer would put each sample on the heap.
 	}
 	for place < len(had) && bySensorAndTime(&had[place].Reading, r) < 0 {
 		place++

@@ -368,12 +368,17 @@ func (w *Watch) awaits(source *dating.Watch, now sample.Time) bool {
 	return now-source.Heard() < alertsWait || hasFellows && source.DoubtsABacklog() && now-source.Settled() < records.LongestDoubt
 }
 
+func (w *Watch) kindOf(source *dating.Watch) sample.KindID {
+	if source.Sensor == noSensor {
+		return w.shape.Kind
+	}
+	kind, _ := source.Sensor.Split()
+	return kind
+}
+
 // addBacklogOf adds a source's kind to a wait's, if it doubts a backlog.
 func (w *Watch) addBacklogOf(source *dating.Watch, to *Wait) {
-	kind := w.shape.Kind
-	if source.Sensor != noSensor {
-		kind, _ = source.Sensor.Split()
-	}
+	kind := w.kindOf(source)
 	if source.DoubtsABacklog() && !to.Backlog.Has(kind) {
 		to.Backlog = to.Backlog.Or(sample.KindsOf(kind))
 	}
@@ -394,6 +399,16 @@ func (w *Watch) DatedThrough(kind sample.KindID) sample.Time {
 		return 0
 	}
 	return slices.Min(times)
+}
+
+// LiveThrough is the latest of dating.Watch's, among a kind's sources.
+func (w *Watch) LiveThrough(kind sample.KindID) (through sample.Time) {
+	for source, counts := range w.sources {
+		if counts && w.kindOf(source) == kind {
+			through = max(through, source.LiveThrough())
+		}
+	}
+	return through
 }
 
 // sources ranges over what it follows, and whether the group's samples go by each.

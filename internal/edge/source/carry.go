@@ -125,7 +125,7 @@ func (s *Stages) runCarries(ctx context.Context) {
 			}
 		}
 		for _, c := range due {
-			c.carry(ctx)
+			c.carry(aheadOfReviews(ctx)) // A repair may come to wait for it.
 		}
 	}
 }

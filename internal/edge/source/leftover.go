@@ -38,12 +38,13 @@ func (l *lane) isLeftOver(u *state.Undated) bool {
 	if _, hasChanged := l.waits.unreported[records.Skip{Group: u.Group, Span: u.Hole}]; hasChanged || u.Group.Turbine != l.turbine || u.IsMove() {
 		return false
 	}
-	if u.Group.Kind == unreadKinds {
+	switch isUnread := u.Group.Kind == unreadKinds; {
+	case isUnread && u.Backlog != "":
 		return l.hasOutlivedBacklog(u)
+	case isUnread:
+		return l.haveAllShownTimes(u)
 	}
-	isWatched := func(c *channel) bool {
-		return c != nil && c.watch != nil && c.watch.Until != 0 && c.watch.Hole.From <= u.Arrived
-	}
+	isWatched := func(c *channel) bool { return c != nil && stillDoubts(c.watch, u) }
 	// After an import, the source shows its times under its sensors' new ids.
 	isShown := slices.ContainsFunc(l.all, func(c *channel) bool {
 		return l.table.Forebears(c.group).Has(u.Group.Kind) && (c.hasProved(u) || c.hasPassed(u) || waitOf(u).AwaitsOnlyALook()) && !isWatched(c) && !c.awaitsLaggard(u)
@@ -51,7 +52,29 @@ func (l *lane) isLeftOver(u *state.Undated) bool {
 	return isShown && !isWatched(l.channel(u.Group.Kind))
 }
 
-// hasOutlivedBacklog is isLeftOver for kinds that no rule read. Only records wait for those, and only for a backlog.
+// stillDoubts reports whether a watch has a wait of its own, for some of the same samples.
+func stillDoubts(w *series.Watch, u *state.Undated) bool {
+	return w != nil && w.Until != 0 && w.Hole.From <= u.Arrived
+}
+
+// haveAllShownTimes is isLeftOver for kinds that no rule read, with no backlog. If their stamps went back, it holds up revisions of complete records.
+// It doesn't say which kinds did, and several gateways may send them.
+func (l *lane) haveAllShownTimes(u *state.Undated) bool {
+	for kind := range u.Kinds.All() {
+		c := l.channel(kind)
+		if c == nil {
+			return false
+		}
+		w := cmp.Or(c.watch, &l.waits.unread)
+		isShown := w.DatedThrough(kind) > u.Arrived+provedAfter || c.hasPassed(u) || waitOf(u).AwaitsOnlyALook()
+		if !isShown || stillDoubts(w, u) {
+			return false
+		}
+	}
+	return u.Kinds != ""
+}
+
+// hasOutlivedBacklog is isLeftOver for a backlog of kinds that no rule read. Only records wait for that.
 func (l *lane) hasOutlivedBacklog(u *state.Undated) (has bool) {
 	for kind := range u.Backlog.All() {
 		c := l.channel(kind)
@@ -93,6 +116,7 @@ func (c *channel) hasProved(u *state.Undated) bool {
 // so they wait no longer than it takes a source that is still heard to be live. If it is not, a watch has a doubt of its own.
 func (c *channel) hasPassed(u *state.Undated) bool {
 	isHeard := sample.Now()-sample.At(c.hearing.last) < provedAfter
-	isDoubted := cmp.Or(c.watch, &c.waits.unread).Backlog.Has(c.group.Kind)
-	return c.reached > u.Until || u.Backlog != "" && isHeard && !isDoubted && c.reached > u.Arrived+provedAfter
+	w := cmp.Or(c.watch, &c.waits.unread)
+	got := max(c.reached, w.LiveThrough(c.group.Kind)) // A wait is in the farm's time, and a slow clock's stamps trail that.
+	return got > u.Until || u.Backlog != "" && isHeard && !w.Backlog.Has(c.group.Kind) && got > u.Arrived+provedAfter
 }

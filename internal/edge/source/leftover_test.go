@@ -1,6 +1,8 @@
 package source_test
 
 import (
+	"fmt"
+	"math"
 	"testing"
 
 	"github.com/windsnap/windsnap/internal/edge/edgetest"
@@ -59,15 +61,54 @@ func TestALeftOverDoubtEndsOnceItsSourceIsOnTimeUnderANewID(t *testing.T) {
 
 // Its clock is 8 s slow, so it is never on time.
 func TestALeftOverBacklogKeepsRecordsPartialOnlyUntilItsSourceIsLive(t *testing.T) {
-	story(t, func(f *farm) {
-		f.streamField(0, 40, -8)
-		u := state.Undated{Group: nacelle, Hole: f.span(20, 21), Settled: f.at(20), Arrived: f.at(40), Until: f.at(100), Backlog: sample.KindsOf(nacelle.Kind)}
-		f.Apply(state.Command{Report: &state.Report{Edge: "b", As: f.Table("b").Member, Undated: []state.Undated{u}}})
-		if f.streamField(40, 55, -8); !f.isInDoubt(25) {
-			t.Error("it has ended before its source was live")
-		}
-		if f.streamField(55, 70, -8); f.isInDoubt(25) {
-			t.Error("records still wait")
-		}
-	})
+	for _, slow := range []sample.Time{8, 60, 500} {
+		t.Run(fmt.Sprintf("%d s slow", slow), func(t *testing.T) {
+			story(t, func(f *farm) {
+				f.streamField(0, 40, -slow)
+				u := state.Undated{Group: nacelle, Hole: f.span(20, 21), Settled: f.at(20), Arrived: f.at(40), Until: f.at(100), Backlog: sample.KindsOf(nacelle.Kind)}
+				f.Apply(state.Command{Report: &state.Report{Edge: "b", As: f.Table("b").Member, Undated: []state.Undated{u}}})
+				if f.streamField(40, 55, -slow); !f.isInDoubt(25) {
+					t.Error("it has ended before its source was live")
+				}
+				if f.streamField(55, 70, -slow); f.isInDoubt(25) {
+					t.Error("records still wait")
+				}
+			})
+		})
+	}
+}
+
+// An edge saw stamps go back, of kinds that no rule reads, and lost its power. A complete record gets no revision while that doubt lasts.
+func TestALeftOverDoubtOfUnreadKindsEndsOnceTheyAreAllOnTime(t *testing.T) {
+	both := sample.KindsOf(nacelle.Kind, nacelle.Kind+1)
+	for name, c := range map[string]struct {
+		kinds      sample.Kinds
+		heardUntil sample.Time
+		ends       bool
+	}{
+		"on time":            {sample.KindsOf(nacelle.Kind), 70, true},
+		"silent again":       {sample.KindsOf(nacelle.Kind), 50, false},
+		"another not at all": {both, 70, false},
+	} {
+		t.Run(name, func(t *testing.T) {
+			story(t, func(f *farm) {
+				f.SetRule(withAndWithoutReader[1])
+				f.route(edges...)
+				f.streamField(0, 40, 0)
+				u := state.Undated{Group: sample.Group{Turbine: 1, Kind: math.MaxUint16}, Kinds: c.kinds, Hole: f.span(35, 36), Settled: f.at(39), Reached: f.at(39), Arrived: f.at(40), Until: f.at(100)}
+				f.Apply(state.Command{Report: &state.Report{Edge: "b", As: f.Table("b").Member, Undated: []state.Undated{u}}})
+				hasEnded := func() (has bool) {
+					f.Read(func(farm *state.State) { has = len(farm.Undated) == 0 })
+					return has
+				}
+				if f.streamField(40, 50, 0); hasEnded() {
+					t.Error("it has ended before its source showed its times")
+				}
+				f.streamField(50, c.heardUntil, 0)
+				if f.runUntil(70); hasEnded() != c.ends {
+					t.Errorf("it has ended: %t, want %t", hasEnded(), c.ends)
+				}
+			})
+		})
+	}
 }

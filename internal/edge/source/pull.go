@@ -220,18 +220,18 @@ func (s *Stages) isLarge(request pullRequest) bool {
 
 // classify gives a pull its class.
 func (s *Stages) classify(ctx context.Context, request pullRequest) context.Context {
-	switch now := time.Now(); {
+	switch now, asked := time.Now(), sched.NeedOf(ctx); {
 	case s.isLarge(request):
-		return ForRecords(sched.By(ctx, sched.Snapshots, now.Add(largeWaits)))
-	case sched.NeedOf(ctx).Class == sched.Snapshots: // Its asker has said that it is a storm's bulk.
-		return ForRecords(sched.By(ctx, sched.Snapshots, now))
+		return ForRecords(sched.By(ctx, sched.Snapshots, asked.Due.Add(largeWaits)))
+	case asked.Class == sched.Snapshots: // Its asker has said that it is a storm's bulk.
+		return ForRecords(ctx)
 	case sample.At(now)-request.Span.From <= tailWithin:
 		return sched.By(ctx, sched.Live, now)
 	case request.Edition != 0 && sample.At(now)-request.Span.To <= plan.Before+plan.After:
 		// A picture is overdue, or soon will be, until these late samples have crossed.
 		return ForRecords(sched.By(ctx, sched.Past, request.Span.To.UTC()))
 	default:
-		return ForRecords(sched.By(ctx, sched.Snapshots, now))
+		return ForRecords(sched.By(ctx, sched.Snapshots, asked.Due))
 	}
 }
 

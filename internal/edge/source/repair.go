@@ -3,7 +3,6 @@ package source
 import (
 	"context"
 	"sync"
-	"time"
 
 	"github.com/windsnap/windsnap/internal/edge/keep"
 	"github.com/windsnap/windsnap/internal/edge/log"
@@ -64,7 +63,7 @@ func (s *Stages) tendRepairs(ctx context.Context, c *channel, work *sync.WaitGro
 	if r, index := c.owed, c.noted; r != nil && c.repairing == nil {
 		if c.owed = nil; len(r.lost)+len(r.watched) > 0 || c.shape.OnChange && r.needsCarry || !r.strayed.Empty() {
 			var own context.Context
-			own, c.repairing = sched.NewJob(sched.By(ctx, sched.Past, time.Now()))
+			own, c.repairing = sched.NewJob(aheadOfReviews(ctx))
 			work.Go(func() {
 				s.repair(own, r)
 				c.lock()
@@ -80,6 +79,11 @@ func (s *Stages) tendRepairs(ctx context.Context, c *channel, work *sync.WaitGro
 		c.markPassed()
 	}
 	c.wake()
+}
+
+// aheadOfReviews is for short work that those wait for, as pieces do. Its calls to other edges can't be hurried once they are under way.
+func aheadOfReviews(ctx context.Context) context.Context {
+	return sched.By(ctx, sched.Past, (sample.Now() - headStart).UTC())
 }
 
 func (r *repair) note(late *state.Late) {

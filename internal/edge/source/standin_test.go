@@ -45,3 +45,23 @@ func TestAStandbySendsTheEndOfFieldSamplesOnlyIfTheyAreWholeAndOnTime(t *testing
 		})
 	}
 }
+
+// All that is left of a window's end lies between two samples.
+func TestAStandbySendsAnEndThatHasNoSample(t *testing.T) {
+	story(t, func(f *farm) {
+		for s := sample.Time(1); s <= 71; s++ {
+			f.runUntil(s)
+			f.sendLively("c", s-1, s)
+			if s == 41 {
+				f.raise()
+			}
+		}
+		f.machines["a"].Stop()
+		time.Sleep(400 * time.Millisecond)
+		span := sample.Span{From: f.at(69) + sample.Millisecond, To: f.at(69) + 2*sample.Millisecond}
+		pieces, _ := f.stages["c"].PullCopies(f.t.Context(), 1, sample.KindsOf(nacelle.Kind), span)
+		if len(pieces) != 1 || len(pieces[0].Data) > 0 || pieces[0].HasGaps() {
+			t.Errorf("it gives %+v", pieces)
+		}
+	})
+}

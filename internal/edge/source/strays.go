@@ -27,7 +27,7 @@ func (l *lane) awaitStrays(ctx context.Context, kinds sample.Kinds, work *sync.W
 	if query.Kinds != "" {
 		work.Go(func() {
 			defer close(watched)
-			l.watchStrays(ctx, query, now)
+			l.watchStrays(aheadOfReviews(ctx), query, now)
 		})
 	}
 }

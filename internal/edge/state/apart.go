@@ -8,9 +8,12 @@ import (
 
 // An edge that the view has as down may only be out of reach, and still take samples. This file keeps what shows that it has.
 
+// Last returns when it ended, or else when it began.
+func (f *Finding) Last() sample.Time { return max(f.Time, f.Ended) }
+
 // noteApart takes an alert that only headquarters knew of as a sign that the edges which are away were at work.
 func (a *applier) noteApart(n *Notice) {
-	last := max(n.Finding.Time, n.Finding.Ended)
+	last := n.Finding.Last()
 	if last < a.Started || a.Has(n) {
 		return
 	}

@@ -1,6 +1,7 @@
 package uplink
 
 import (
+	"errors"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -36,4 +37,30 @@ func TestOnlyNewsFromHeadquartersShowsThatAnAbsentEdgeWasAtWork(t *testing.T) {
 			})
 		})
 	}
+}
+
+// An edge is down, and headquarters hands back two alerts that the leader lacks. Another live edge, which answers only after 3 s, has the later one.
+func TestAnAlertThatAnotherLiveEdgeHasIsNoNews(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		r := newRig(t, 0, 1, 0)
+		began := sample.Now()
+		r.otherKnows = func(offered []state.Notice) ([]bool, error) {
+			if sample.Now() < began+3*sample.Second {
+				return nil, errors.New("out of reach")
+			}
+			return []bool{offered[0].Alert.Time == began, offered[1].Alert.Time == began}, nil
+		}
+		earlier := began - sample.Second
+		r.Read(func(s *state.State) {
+			s.View.Edges = map[string]state.Member{"dead": {Role: state.Down}, "other": {Role: state.Live}}
+			r.returns = []records.Alert{{Farm: 1, Rule: 1, Time: earlier}, {Farm: 1, Rule: 1, Time: began}}
+		})
+		r.raise(1)
+		time.Sleep(10 * time.Second)
+		r.Read(func(s *state.State) {
+			if !s.WasJudgedApart(earlier) || s.WasJudgedApart(began) {
+				t.Errorf("absent edges were at work in %v, want only at %v", s.Apart, earlier)
+			}
+		})
+	})
 }

@@ -73,6 +73,11 @@ func (s *scheduler) goesFirst(j *job) bool {
 	return j.Cause && j.rank <= j.hurriedRank() && (!j.heavyCauses || !s.sparesLone)
 }
 
+// lacksOnlyItsEnd reports whether a lone job on a fast link has kept up until its last piece. That is too small to keep causes waiting.
+func (s *scheduler) lacksOnlyItsEnd(j *job) bool {
+	return j.isLone() && s.linkBits >= fastBits && j.stop == j.Span.To && j.Span.To-j.passed <= near
+}
+
 // causesQueued reports whether the link has bulk to send that ranks with such causes.
 func (s *scheduler) causesQueued(now sample.Time, queued func(satlink.Class, int64) int) bool {
 	ahead := causesFirst / 4

@@ -11,7 +11,7 @@ import (
 // crowdWithin is how near in time a rule's alerts must be to count as one storm. A snapshot may have 20 s of lone ones.
 const crowdWithin = sample.Second
 
-// crowdsOf divides a cut's jobs by rule and moment. All that late samples have made a rule want again is one more crowd.
+// crowdsOf divides a cut's jobs by rule and moment. All that late samples have made a rule want again is one more crowd, before its others.
 func crowdsOf(jobs []*job) (crowds [][]*job) {
 	moment := func(j *job) sample.Time {
 		if j.Edition != 0 {

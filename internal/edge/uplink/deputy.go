@@ -108,15 +108,17 @@ func (u *Uplink) lastBriefing() (Briefing, time.Duration) {
 	return u.briefed, age
 }
 
-// standIn returns at once unless the leader's briefing is late. It then sends copies of the windows' ends,
+// isLeaderLate is false of one that is only busy. That still sends, and copies could halve its connection's rate for seconds.
+func (u *Uplink) isLeaderLate() bool {
+	_, age := u.lastBriefing()
+	return briefLate <= age && age < briefStale && !u.leads() && !u.Farm.HearsLeader()
+}
+
+// standIn returns at once unless the leader is late. It then sends copies of the windows' ends,
 // until the leader is heard again or this edge leads. That takes no election, since a copy settles nothing.
 func (u *Uplink) standIn(ctx context.Context) {
-	isDue := func() bool {
-		_, age := u.lastBriefing()
-		return briefLate <= age && age < briefStale && !u.leads()
-	}
 	held := u.liveSpare(quietAfter)
-	if held == nil || !isDue() {
+	if held == nil || !u.isLeaderLate() {
 		return
 	}
 	began := time.Now()
@@ -131,7 +133,7 @@ func (u *Uplink) standIn(ctx context.Context) {
 		work.Go(func() error { return s.sendPieces(ctx) })
 	}
 	work.Go(func() error {
-		for isDue() && (!sends || sample.Now() < b.Until-sample.Time(electedEvery)) && chans.Sleep(ctx, electedEvery) {
+		for u.isLeaderLate() && (!sends || sample.Now() < b.Until-sample.Time(electedEvery)) && chans.Sleep(ctx, electedEvery) {
 		}
 		return errLed
 	})

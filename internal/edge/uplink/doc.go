@@ -51,7 +51,7 @@
 //
 //   - A lone window ends: Its last second also goes to the other machine, as a copy. Such copies
 //     add a 32nd to the bytes at most.
-//   - The deputy has had no word for 0.2 s: It sends those windows' ends as copies, until the
+//   - The deputy has had no word for 0.2 s, and nothing else from the leader for 0.1 s: It sends those windows' ends as copies, until the
 //     leader is heard, it leads itself, or that word is a round trip old, or 0.7 s.
 //   - A lone window has ended, and one of its lane's edges has missed two beats or has just been
 //     dropped: The other edge records that end from its own log, gets it onto a second disk, and it

@@ -10,6 +10,7 @@ import (
 	"github.com/windsnap/windsnap/internal/edge/sched"
 	"github.com/windsnap/windsnap/internal/edge/state"
 	"github.com/windsnap/windsnap/internal/net/satlink"
+	"github.com/windsnap/windsnap/internal/rule/plan"
 	"github.com/windsnap/windsnap/internal/sample"
 	"github.com/windsnap/windsnap/internal/snapshot/records"
 )
@@ -47,7 +48,7 @@ func (s *session) sendPieces(ctx context.Context) error {
 			s.conn.Promote(p.message, p.flaggedClass(), p.rank)
 		}
 		s.watchEndings(ctx, pulls)
-		classes := classesOf(pulls)
+		needs := needsOf(pulls, now)
 		if until := s.scheduler.bulkHeldUntil; until > now {
 			s.conn.HoldBulk(time.Duration(until - now))
 		}
@@ -62,7 +63,7 @@ func (s *session) sendPieces(ctx context.Context) error {
 			return err
 		}
 		for i, p := range pulls {
-			s.work.Go(func() error { return s.sendPiece(sched.As(ctx, classes[i]), p) })
+			s.work.Go(func() error { return s.sendPiece(sched.By(ctx, needs[i].Class, needs[i].Due), p) })
 		}
 		if s.newCuts.Load() {
 			wakeAt = min(wakeAt, now+sample.Time(time.Until(restedAt)))
@@ -74,16 +75,20 @@ func (s *session) sendPieces(ctx context.Context) error {
 	}
 }
 
-// classesOf keeps a storm's late spans from passing for the ends of windows. Holders give the other pulls their classes.
-func classesOf(pulls []*pull) (classes []sched.Class) {
+// needsOf keeps a storm's late spans from passing for the ends of windows. Holders give the other pulls their classes.
+// A short picture's are due from its window's start, so they pass the hundreds that a storm keeps waiting at a busy holder.
+func needsOf(pulls []*pull, now sample.Time) (needs []sched.Need) {
 	for _, p := range pulls {
-		class := sched.Past
+		need := sched.Need{Class: sched.Past, Due: now.UTC()}
 		if p.class == satlink.Bulk && p.job.Weight >= cut.Heavy && p.edition != 0 {
-			class = sched.Snapshots
+			need.Class = sched.Snapshots
 		}
-		classes = append(classes, class)
+		if !p.job.ByHand {
+			need.Due = min(now, sample.Time(p.job.plainRank())-plan.Before-plan.After).UTC()
+		}
+		needs = append(needs, need)
 	}
-	return classes
+	return needs
 }
 
 // takeCuts gives the scheduler the ledger's. It returns when more checks are due, and when that work has had its rest.
@@ -102,7 +107,9 @@ func (s *session) takeCuts() (moreChecks sample.Time, restedAt time.Time) {
 	s.scheduler.setCuts(sample.Now(), cuts, groups)
 	s.scheduler.setOutdated(outdated, groups)
 	s.relayed, s.doubts = relayed, doubts
-	return moreChecks, time.Now().Add(chans.GatherAfter(began))
+	// Just after a failure, most of that time is spent waiting for a processor, and pictures wait for the next look.
+	const restPerJob = 200 * time.Microsecond
+	return moreChecks, time.Now().Add(min(chans.GatherAfter(began), time.Duration(len(s.scheduler.jobs))*restPerJob))
 }
 
 func (s *session) sendPiece(ctx context.Context, p *pull) error {

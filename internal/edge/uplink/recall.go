@@ -116,22 +116,6 @@ func (s *session) disown(ctx context.Context, ids []records.AlertID) error {
 	return s.conn.Send(records.Pack(records.Up{Forgotten: ids}), satlink.Tail, 0)
 }
 
-// hasNews reports whether headquarters has handed back an alert, or an end, that this edge knows nothing of.
-// Only that shows that an edge which is away was at work: the rest were merely slow to be committed.
-func (s *session) hasNews(offered []state.Notice) (has bool) {
-	if len(offered) == 0 {
-		return false
-	}
-	pending, _ := s.Farm.Pending(new(state.NewsCursor)) // First, so that one which is committed meanwhile is in one or the other.
-	s.Farm.Read(func(farm *state.State) {
-		has = slices.ContainsFunc(offered, func(n state.Notice) bool {
-			shown := pending[n.Alert.ID()]
-			return !farm.Has(&n) && (shown == nil || shown.Cleared == 0 && n.Finding.Ended != 0)
-		})
-	})
-	return has
-}
-
 // decline tells headquarters which of the pending alerts that it has handed back the ledger has turned down.
 func (s *session) decline(offered []state.Notice) error {
 	var declined []records.AlertID

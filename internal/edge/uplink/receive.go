@@ -154,9 +154,13 @@ func (s *session) tellLedger(ctx context.Context) error {
 				relay.At = max(relay.At, farm.RelayAt+1)
 			})
 		}
-		command.HandedBack = s.hasNews(command.Notices)
+		news := state.Command{Former: command.Former}
+		command.Notices, news.Notices = s.siftHere(command.Notices)
 		if err := s.commit(ctx, command); err != nil {
 			return err
+		}
+		if news.Notices != nil { // A slow edge's answer must hold up nothing else.
+			s.work.Go(func() error { return s.commitNews(ctx, news) })
 		}
 		if err := s.decline(command.Notices); err != nil {
 			return err

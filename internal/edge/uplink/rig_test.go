@@ -35,6 +35,8 @@ type rig struct {
 	sockets  []string
 	machines map[string]*memnet.Host
 
+	otherKnows func([]state.Notice) ([]bool, error)
+
 	mu      sync.Mutex
 	state   *state.State
 	pending map[records.AlertID]*records.Alert
@@ -221,6 +223,8 @@ func (r *rig) PullCopies(context.Context, int, sample.Kinds, sample.Span) ([]rec
 	return nil, nil
 }
 
+func (r *rig) HearsLeader() bool { return false }
+
 func (r *rig) Fellows() []string { return nil }
 
 func (r *rig) Hearing() int { return int(r.hearing.Load()) }
@@ -249,6 +253,10 @@ func (r *rig) Pending(*state.NewsCursor) (map[records.AlertID]*records.Alert, bo
 		alerts[id] = new(*a)
 	}
 	return alerts, true
+}
+
+func (r *rig) AskKnows(_ context.Context, _ string, offered []state.Notice) ([]bool, error) {
+	return r.otherKnows(offered)
 }
 
 func (r *rig) HasPending() bool {

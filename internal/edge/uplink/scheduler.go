@@ -20,6 +20,7 @@ const (
 	// byHandLast puts what people ask for behind all that alerts want, whatever its age or size.
 	byHandLast  = sample.Forever / 8
 	maxPulls    = 512
+	slowPull    = sample.Second
 	rescanEvery = 500 * sample.Millisecond
 	// near is how much of a window counts as its end.
 	near, bunchNear = 2 * sample.Second, 3 * sample.Second
@@ -59,6 +60,7 @@ type scheduler struct {
 	edition uint64
 	late    map[sample.Group]sample.Spans // All that those want, but for snapshots by hand.
 	updates map[records.AlertID]*update
+	debts   []*debt
 	// known is the times of which groups says all that headquarters has. It has been asked about those in inquired.
 	known, inquired sample.Spans
 	// resumed, until the Welcome, has the only groups that may be shipped, and from when.
@@ -97,6 +99,9 @@ type job struct {
 	stop      sample.Time // What that pass ships up to.
 	passed    sample.Time // What the last whole pass shipped up to.
 	wakeAt    sample.Time
+	// retryAt is the first retry that the pass has found in its spans. isReplaced says that its cut has a later revision.
+	retryAt    sample.Time
+	isReplaced bool
 	// firstEnd is that of a storm's windows, or zero. While those close, a piece may end anywhere from least on.
 	firstEnd, least sample.Time
 }
@@ -144,12 +149,24 @@ func (sh *shipped) release(now sample.Time) {
 	})
 }
 
+// firstRetry returns when some of a span is next to be asked for again.
+func (sh *shipped) firstRetry(span sample.Span) sample.Time {
+	first := sample.Forever
+	for _, r := range sh.retries {
+		if r.spans.Meets(span) {
+			first = min(first, r.at)
+		}
+	}
+	return first
+}
+
 // pull is one piece to be taken from a holder and sent.
 type pull struct {
 	job   *job
 	group sample.Group
 	span  sample.Span
 	least sample.Time // The piece may end there, or wherever its samples do after that.
+	began sample.Time
 	bytes int
 	// These are of the most urgent job that needs some of it.
 	class       satlink.Class
@@ -181,18 +198,26 @@ func (s *scheduler) group(g sample.Group) *shipped {
 }
 
 func (s *scheduler) setCuts(now sample.Time, cuts []*cut.Cut, groups func(*plan.Part) []sample.Group) {
-	old := s.cuts
-	s.cuts, s.jobs = make(map[string]*shipment, len(cuts)), s.jobs[:0]
+	old, oldJobs := s.cuts, s.jobs
+	s.cuts, s.jobs = make(map[string]*shipment, len(cuts)), make([]*job, 0, len(oldJobs))
+	hasMoreLate := false
 	for _, c := range cuts {
 		sh := old[c.ID]
 		if sh == nil || sh.Rev != c.Rev {
 			sh = &shipment{Cut: c, jobs: s.jobsOf(c, now, groups)}
-			sh.tasters = s.tasters(sh.jobs)
+			sh.tasters, hasMoreLate = s.tasters(sh.jobs), hasMoreLate || slices.ContainsFunc(sh.jobs, (*job).isLate)
 		}
 		s.cuts[c.ID], s.jobs = sh, append(append(s.jobs, sh.jobs...), sh.tasters...)
 	}
-	s.hurryAt = 0
-	s.reopen()
+	for _, j := range oldJobs {
+		j.isReplaced = true
+	}
+	for _, j := range s.jobs {
+		j.isReplaced = false
+	}
+	if s.hurryAt = 0; hasMoreLate || slices.ContainsFunc(oldJobs, func(j *job) bool { return j.isReplaced && j.isLate() }) {
+		s.reopen()
+	}
 	s.sortJobs()
 }
 
@@ -208,8 +233,14 @@ func (s *scheduler) jobsOf(c *cut.Cut, now sample.Time, groups func(*plan.Part) 
 	for i, want := range c.Wants {
 		jobs[i] = &job{Want: want, groups: groups(&want.Part)}
 	}
-	for _, crowd := range crowdsOf(jobs) {
+	mostCauses := map[int]float64{} // By rule.
+	for _, crowd := range slices.Backward(crowdsOf(jobs)) {
 		all, causes := s.samplesOf(crowd)
+		if rule := crowd[0].Rule; crowd[0].Edition == 0 {
+			mostCauses[rule] = max(mostCauses[rule], causes)
+		} else { // Late ones have no more hurry than the rest of theirs.
+			causes = max(causes, mostCauses[rule])
+		}
 		for _, j := range crowd {
 			if all >= cut.Heavy {
 				j.Weight = max(j.Weight, int64(all))
@@ -239,6 +270,8 @@ func (s *scheduler) jobsOf(c *cut.Cut, now sample.Time, groups func(*plan.Part) 
 }
 
 func (j *job) plainRank() int64 { return int64(j.Span.To) + j.Weight*rankPerSample }
+
+func (j *job) isLate() bool { return j.Edition != 0 }
 
 func (j *job) isOnTime(now sample.Time) bool { return now-j.Span.To <= 2*near }
 
@@ -295,14 +328,14 @@ func (s *scheduler) next(now sample.Time, room int, queued func(satlink.Class, i
 			var next sample.Time
 			j.stop, next = j.stops(now, s.linkBits)
 			next = j.closeNow(now, next, func() sample.Time { return s.timeFor(queued(satlink.Bulk, j.rank)) })
-			class := j.class(now, heldUp && !s.goesFirst(j))
+			class := j.class(now, heldUp && !s.goesFirst(j) && !s.lacksOnlyItsEnd(j))
 			if class == satlink.Tail {
 				s.clearWay(j, now, queued)
 			}
 			if !full || class == satlink.Tail {
-				free := func() int { return room - queued(class, j.rank) - s.pullsAhead(class, j.rank) }
+				free := func() int { return room - queued(class, j.rank) - s.pullsAhead(j, class, now) }
 				if s.fill(j, now, class, free, &pulls) {
-					j.cursor, j.passed, j.wakeAt = 0, j.stop, min(next, now+rescanEvery)
+					j.cursor, j.passed, j.wakeAt = 0, j.stop, min(next, now+rescanEvery, j.retryAt)
 				} else if class == satlink.Bulk {
 					full, causesWait = true, causesWait || s.goesFirst(j)
 				}
@@ -316,10 +349,23 @@ func (s *scheduler) next(now sample.Time, room int, queued func(satlink.Class, i
 	return pulls, wakeAt
 }
 
-// pullsAhead returns the bytes of the pulls under way that will cross before some class and rank.
-func (s *scheduler) pullsAhead(class satlink.Class, rank int64) (bytes int) {
+// mostPulls returns how many may be under way, for a job to begin another. A storm's may all be waiting at one busy holder.
+func (j *job) mostPulls(class satlink.Class) int {
+	switch {
+	case j.Weight >= cut.Heavy || j.ByHand:
+		return maxPulls
+	case class == satlink.Bulk:
+		return 2 * maxPulls
+	}
+	return math.MaxInt
+}
+
+// pullsAhead returns the bytes of the pulls under way that will cross before a job's. A short picture leaves
+// out those that a holder has kept waiting, or one busy edge would leave the link idle.
+func (s *scheduler) pullsAhead(j *job, class satlink.Class, now sample.Time) (bytes int) {
 	for p := range s.pulls {
-		if p.class < class || p.class == class && p.rank <= rank {
+		isKeptWaiting := j.isLone() && now-p.began > slowPull
+		if (p.class < class || p.class == class && p.rank <= j.rank) && !isKeptWaiting {
 			bytes += p.bytes
 		}
 	}
@@ -330,6 +376,9 @@ func (s *scheduler) pullsAhead(class satlink.Class, rank int64) (bytes int) {
 // Most passes find nothing to pull, and so never ask how many bytes the link has room for.
 func (s *scheduler) fill(j *job, now sample.Time, class satlink.Class, room func() int, pulls *[]*pull) bool {
 	free, hasAsked := 0, false
+	if j.cursor == 0 {
+		j.retryAt = sample.Forever
+	}
 	for ; j.cursor < len(j.groups); j.cursor++ {
 		g := j.groups[j.cursor]
 		sh, due := s.group(g), s.unsent(g, s.due(j, g, now))
@@ -338,7 +387,9 @@ func (s *scheduler) fill(j *job, now sample.Time, class satlink.Class, room func
 			s.promoted = append(s.promoted, sh.promote(j, due, class)...)
 		}
 		s.forgetArrived(sh)
-		sh.release(now)
+		if sh.release(now); j.Weight < cut.Heavy {
+			j.retryAt = min(j.retryAt, sh.firstRetry(due))
+		}
 		if due = sh.ownPart(j, due, now); due.Empty() || sh.taken.Covers(due) {
 			continue
 		}
@@ -350,7 +401,7 @@ func (s *scheduler) fill(j *job, now sample.Time, class satlink.Class, room func
 				if !hasAsked {
 					free, hasAsked = room(), true
 				}
-				if free <= 0 || len(s.pulls) >= maxPulls && (j.Weight >= cut.Heavy || class == satlink.Bulk) {
+				if free <= 0 || len(s.pulls) >= j.mostPulls(class) {
 					return false
 				}
 				p := &pull{job: j, group: g, span: sample.Span{From: hole.From, To: hole.From + hole.Len()/pieces}, class: class, rank: j.rank, isCause: j.Cause}
@@ -362,7 +413,9 @@ func (s *scheduler) fill(j *job, now sample.Time, class satlink.Class, room func
 					continue
 				}
 				p.least = j.leastOf(p)
-				p.bytes = pieceOverhead + s.guess(g, sample.Span{From: p.span.From, To: p.least})
+				if p.bytes, p.began = pieceOverhead, now; !p.doubted { // Of that, only a digest is likely to cross.
+					p.bytes += s.guess(g, sample.Span{From: p.span.From, To: p.least})
+				}
 				hole.From, free, sh.taken = p.span.To, free-p.bytes, sh.taken.Add(p.span)
 				s.pulls[p], *pulls = true, append(*pulls, p)
 				sh.underWay = append(sh.underWay, p)
@@ -377,7 +430,16 @@ func (s *scheduler) fill(j *job, now sample.Time, class satlink.Class, room func
 
 func (s *scheduler) retry(p *pull, spans sample.Spans, at sample.Time) {
 	sh := s.group(p.group)
-	sh.retries, p.job.wakeAt = append(sh.retries, retry{spans.Minus(p.reclaimed), at}), min(p.job.wakeAt, at)
+	sh.retries = append(sh.retries, retry{spans.Minus(p.reclaimed), at})
+	if !p.job.isReplaced || p.job.Weight >= cut.Heavy {
+		p.job.wakeAt, p.job.retryAt = min(p.job.wakeAt, at), min(p.job.retryAt, at)
+		return
+	}
+	for _, j := range s.jobs { // After a failure, cuts are revised several times within one pull.
+		if j.Weight < cut.Heavy && !j.Span.Clip(p.span).Empty() && slices.Contains(j.groups, p.group) {
+			j.wakeAt = min(j.wakeAt, at)
+		}
+	}
 }
 
 // failed notes that a pull brought nothing. One that has waited at its holder since it was asked goes again at once.
@@ -472,6 +534,7 @@ func (s *scheduler) saved(piece *records.Piece, edition uint64) {
 func (s *scheduler) forget(wanted sample.Spans) {
 	unwanted := wanted.Holes(sample.Span{To: sample.Forever})
 	s.known = s.known.Minus(unwanted)
+	s.writeOff(unwanted)
 	for g, sh := range s.groups {
 		sh.taken, sh.saved, sh.open = sh.taken.Minus(unwanted), sh.saved.Minus(unwanted), sh.open.Minus(unwanted)
 		sh.filled, sh.doubted = sh.filled.Minus(unwanted), sh.doubted.Minus(unwanted)

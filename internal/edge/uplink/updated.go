@@ -2,9 +2,9 @@ package uplink
 
 import (
 	"slices"
-	"sync"
 
 	"github.com/windsnap/windsnap/internal/base/chans"
+	"github.com/windsnap/windsnap/internal/edge/cut"
 	"github.com/windsnap/windsnap/internal/edge/state"
 	"github.com/windsnap/windsnap/internal/rule/plan"
 	"github.com/windsnap/windsnap/internal/sample"
@@ -13,19 +13,16 @@ import (
 
 // update is what must cross before an outdated alert can have a complete record.
 type update struct {
-	edition uint64
-	late    *lateSpans
-	// It goes through its parts a turbine at a time, and has come to one of the first's. left is what that one still owes.
-	parts  []plan.Part
-	next   int
-	left   []owedSpan
-	isDone bool
+	state.Updated
+	unpaid int // Of its parts' debts.
 }
 
-// lateSpans is what the cuts wanted again at one moment. A storm's alerts share it.
-type lateSpans struct {
-	byTurbine map[int]map[sample.KindID]sample.Spans
-	groups    func(*plan.Part) []sample.Group
+// debt is what one part still owes, of what the cuts wanted again at one moment. Each answer from headquarters
+// calls for a look at all of them, so a storm's thousands of alerts share a few.
+type debt struct {
+	of      plan.Part
+	left    []owedSpan
+	updates []*update
 }
 
 type owedSpan struct {
@@ -37,97 +34,113 @@ type owedSpan struct {
 func (s *scheduler) setOutdated(alerts map[records.AlertID]state.Outdated, groups func(*plan.Part) []sample.Group) {
 	old := s.updates
 	s.updates = make(map[records.AlertID]*update, len(alerts))
-	late := sync.OnceValue(func() *lateSpans { return s.lateSpans(groups) })
+	fresh := map[debtKey][]*debt{}
 	for id, outdated := range alerts {
-		u := old[id]
-		if u == nil || u.edition != outdated.Edition {
-			u = &update{edition: outdated.Edition, late: late(), parts: outdated.Parts}
+		if u := old[id]; u != nil && u.Edition == outdated.Edition {
+			s.updates[id] = u
+			continue
 		}
+		u := &update{Updated: state.Updated{Alert: id, Edition: outdated.Edition}}
 		s.updates[id] = u
+		if len(outdated.Parts) == 0 {
+			outdated.Parts = []plan.Part{{}} // It owes nothing, and must be reported.
+		}
+		isWide := slices.ContainsFunc(outdated.Parts, func(p plan.Part) bool { return len(p.Turbines) > 1 })
+		for _, part := range outdated.Parts {
+			if isWide {
+				part.Span = widened(part.Span)
+			}
+			key := keyOf(&part)
+			i := slices.IndexFunc(fresh[key], func(d *debt) bool {
+				return slices.Equal(d.of.Turbines, part.Turbines) && slices.Equal(d.of.Kinds, part.Kinds)
+			})
+			if i < 0 {
+				d := &debt{of: part}
+				d.left = s.lateIn(groups(&d.of), part.Span)
+				i, fresh[key], s.debts = len(fresh[key]), append(fresh[key], d), append(s.debts, d)
+			}
+			d := fresh[key][i]
+			d.updates, u.unpaid = append(d.updates, u), u.unpaid+1
+		}
 	}
+	s.debts = slices.DeleteFunc(s.debts, func(d *debt) bool {
+		d.updates = slices.DeleteFunc(d.updates, func(u *update) bool { return s.updates[u.Alert] != u })
+		return len(d.updates) == 0
+	})
 }
 
-func (s *scheduler) lateSpans(groups func(*plan.Part) []sample.Group) *lateSpans {
-	late := &lateSpans{byTurbine: map[int]map[sample.KindID]sample.Spans{}, groups: groups}
-	for g, jobs := range s.again {
+// widened makes a span a little longer, so that its neighbours in a storm become the same.
+func widened(span sample.Span) sample.Span {
+	const step = cut.HeavySlack
+	return sample.Span{From: span.From / step * step, To: (span.To + step - 1) / step * step}
+}
+
+// debtKey is the same for equal parts, and for few others.
+type debtKey struct {
+	span          sample.Span
+	turbine, kind int
+	isExact       bool
+}
+
+func keyOf(p *plan.Part) debtKey {
+	key := debtKey{span: p.Span, isExact: p.Exact}
+	if len(p.Turbines) > 0 && len(p.Kinds) > 0 {
+		key.turbine, key.kind = p.Turbines[0], int(p.Kinds[0])
+	}
+	return key
+}
+
+// lateIn lists what the cuts want again of some groups' span.
+func (s *scheduler) lateIn(groups []sample.Group, span sample.Span) (list []owedSpan) {
+	for _, g := range groups {
 		var spans sample.Spans
-		for _, j := range jobs {
-			if !spans.Covers(j.Span) {
-				spans = spans.Add(j.Span)
+		for _, j := range s.again[g] {
+			spans.Put(j.Span.Clip(span))
+		}
+		for _, late := range spans {
+			list = append(list, owedSpan{g, late})
+		}
+	}
+	return list
+}
+
+// writeOff takes out of the debts some times whose answers are forgotten. A widened one may have them of another cut, which has ended.
+func (s *scheduler) writeOff(forgotten sample.Spans) {
+	if len(s.debts) == 0 {
+		return
+	}
+	var wanted sample.Spans // By cuts that may be newer than the choice of those times.
+	for _, j := range s.jobs {
+		wanted.Put(j.Span)
+	}
+	forgotten = forgotten.Minus(wanted)
+	for _, d := range s.debts {
+		var left []owedSpan
+		for _, owed := range d.left {
+			for _, span := range forgotten.Holes(owed.span) {
+				left = append(left, owedSpan{owed.group, span})
 			}
 		}
-		if late.byTurbine[g.Turbine] == nil {
-			late.byTurbine[g.Turbine] = map[sample.KindID]sample.Spans{}
-		}
-		late.byTurbine[g.Turbine][g.Kind] = spans
+		d.left = left
 	}
-	return late
 }
 
 // updated returns the outdated alerts that have nothing left to wait for, each of them once.
 func (s *scheduler) updated() (done []state.Updated) {
-	type lateTurbine struct {
-		*lateSpans
-		turbine int
-	}
-	known := map[lateTurbine]bool{}
-	owes := func(late *lateSpans, turbine int) bool {
-		owes, isKnown := known[lateTurbine{late, turbine}]
-		if !isKnown {
-			owes = s.owesAny(turbine, late.byTurbine[turbine])
-			known[lateTurbine{late, turbine}] = owes
-		}
-		return owes
-	}
-	for id, u := range s.updates {
-		if !u.isDone && s.hasAnsweredAll(u, owes) {
-			u.isDone, done = true, append(done, state.Updated{Alert: id, Edition: u.edition})
-		}
-	}
-	return done
-}
-
-func (s *scheduler) owesAny(turbine int, late map[sample.KindID]sample.Spans) bool {
-	for kind, spans := range late {
-		for _, span := range spans {
-			if !s.hasAnswered(owedSpan{sample.Group{Turbine: turbine, Kind: kind}, span}) {
-				return true
-			}
-		}
-	}
-	return false
-}
-
-// hasAnsweredAll moves an update on to the first span that is still owed. It passes the turbines that owe nothing to any alert.
-func (s *scheduler) hasAnsweredAll(u *update, owes func(*lateSpans, int) bool) bool {
-	for {
-		switch {
-		case len(u.left) > 0:
-			if !s.hasAnswered(u.left[0]) {
+	s.debts = slices.DeleteFunc(s.debts, func(d *debt) bool {
+		for ; len(d.left) > 0; d.left = d.left[1:] {
+			if !s.hasAnswered(d.left[0]) {
 				return false
 			}
-			u.left = u.left[1:]
-		case len(u.parts) == 0:
-			return true
-		case u.next == len(u.parts[0].Turbines):
-			u.parts, u.next = u.parts[1:], 0
-		default:
-			if u.next++; owes(u.late, u.parts[0].Turbines[u.next-1]) {
-				one := u.parts[0]
-				one.Turbines = one.Turbines[u.next-1 : u.next]
-				u.left = u.late.within(&one)
+		}
+		for _, u := range d.updates {
+			if u.unpaid--; u.unpaid == 0 {
+				done = append(done, u.Updated)
 			}
 		}
-	}
-}
-
-func (late *lateSpans) within(part *plan.Part) (list []owedSpan) {
-	for _, g := range late.groups(part) {
-		for _, span := range late.byTurbine[g.Turbine][g.Kind].Clip(part.Span) {
-			list = append(list, owedSpan{g, span})
-		}
-	}
-	return list
+		return true
+	})
+	return done
 }
 
 // hasAnswered reports whether headquarters has a span's late samples, or knows that it lacks them.

@@ -21,6 +21,8 @@ type Farm interface {
 	Leader() string
 	// Led reports whether this edge is in touch with a leader, which may be itself, that has a quorum.
 	Led() bool
+	// HearsLeader reports whether that has sent anything within the last beat.
+	HearsLeader() bool
 	// Stranded reports whether the farm has had no leader for a while, and this edge speaks for those in its reach.
 	Stranded() bool
 	// LongUnled reports whether this edge has had no leader for far longer than an election or a start takes.
@@ -43,6 +45,8 @@ type Farm interface {
 	HasPending() bool
 	// Pending returns all of those, or those that have changed since a cursor. One that is pending no longer is nil.
 	Pending(cursor *state.NewsCursor) (alerts map[records.AlertID]*records.Alert, isAll bool)
+	// AskKnows has another edge call its Uplink.Knows. One of an earlier release gives nil.
+	AskKnows(ctx context.Context, edge string, offered []state.Notice) ([]bool, error)
 	Commit(ctx context.Context, c state.Command) error
 	// PullOn takes a span from its recorder, in at least some edition, with what has come after it up to some time.
 	// The piece may be of only the start of a long span.

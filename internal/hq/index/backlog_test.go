@@ -17,7 +17,14 @@ import (
 // counting counts the records that are read by key.
 type counting struct {
 	index.Reader
-	gets int
+	gets, entries int
+}
+
+func (c *counting) ScanBack(r archive.Range, visit func(key, value []byte) bool) error {
+	return c.Reader.ScanBack(r, func(key, value []byte) bool {
+		c.entries++
+		return visit(key, value)
+	})
 }
 
 func (c *counting) Get(key []byte) ([]byte, bool, error) {

@@ -85,19 +85,22 @@ func (k *Known) ofComponent(name string) (condition, error) {
 	})
 }
 
-func (k *Known) ofWord(word string, code *int) (condition, error) {
+func (k *Known) ofWord(word string, q *listing.Query) (condition, error) {
 	c := condition{sources: map[int][]int{}, word: []byte(word)}
 	has := func(text string) bool { return strings.Contains(strings.ToLower(text), word) }
 	isNumber := strings.Trim(word, "0123456789") == ""
 	codes, seen := map[int]bool{}, map[*catalog.Kind]bool{}
 	err := k.EachRule(func(rule *records.Rule, cat *catalog.Catalog) {
+		if q.Rule != 0 && q.Rule != rule.ID {
+			return
+		}
 		isNamed := has(rule.Name) || has(rule.Plan.Message)
 		c.addSources(rule, cat, func(kind *catalog.Kind) bool { return isNamed || has(kind.Name) || isNumber && kind.Count > 1 })
 		for _, read := range rule.Plan.Read {
 			if kind := &cat.Kinds[read.Kind]; kind.IsCode() && !seen[kind] {
 				seen[kind] = true
 				for _, state := range kind.StateNames() {
-					if (code == nil || *code == state.Value) && has(state.Name) {
+					if (q.Code == nil || *q.Code == state.Value) && has(state.Name) {
 						codes[state.Value] = true
 					}
 				}
@@ -154,7 +157,7 @@ func (k *Known) conditionsFor(from Reader, q *listing.Query) (met, unmet []condi
 		met = append(met, condition{terms: []Term{ofValue(*q.Code)}})
 	}
 	for _, word := range slices.Compact(slices.Sorted(slices.Values(q.Words))) {
-		c, err := k.ofWord(word, q.Code)
+		c, err := k.ofWord(word, q)
 		if met = append(met, c); err != nil {
 			return nil, nil, err
 		}

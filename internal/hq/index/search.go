@@ -15,8 +15,8 @@ import (
 const (
 	// Each round passes over this many entries of each list, more as the search goes on.
 	firstRound, longestRound = 128, 4096
-	// rowCost is about how many entries can be passed over in the time that one row takes to read.
-	rowCost = 64
+	// About so many entries can be passed over in the time that it takes to read one row, or to open one list.
+	rowCost, listCost = 64, 24
 	// The lists race in one of so many rounds.
 	raceEvery = 16
 	// A condition's lists share its round. Few of them use their whole share, so each may have more.
@@ -35,9 +35,11 @@ func Search(ctx context.Context, from Reader, q listing.Query) ([]listing.Alert,
 // costs a small multiple of the sparsest condition's length, and needs no statistics to find it.
 func (k *Known) Search(ctx context.Context, from Reader, q listing.Query) (out []listing.Alert, err error) {
 	s := search{from: from, query: &q, cursor: listing.Position{Time: math.MaxInt64}}
-	if s.met, s.unmet, err = k.conditionsFor(from, &q); err != nil {
+	met, unmet, err := k.conditionsFor(from, &q)
+	if err != nil {
 		return nil, err
 	}
+	s.met, s.sieves = met, sievesOf(met, unmet)
 	if q.Until != 0 {
 		s.cursor.Time = min(max(q.Until, 0), sample.Forever) + 1
 	}
@@ -69,13 +71,36 @@ func (k *Known) Search(ctx context.Context, from Reader, q listing.Query) (out [
 }
 
 type search struct {
-	from       Reader
-	query      *listing.Query
-	met, unmet []condition
-	cursor     listing.Position // All that is left to search sorts below it.
-	rounds     int
-	winner     int // Of the last race, in met.
+	from   Reader
+	query  *listing.Query
+	met    []condition
+	sieves []sieve
+	cursor listing.Position // All that is left to search sorts below it.
+	rounds int
+	winner int // Of the last race, in met.
 }
+
+// sieve is a condition that can rule out candidates, with what that has cost and gained in this search.
+type sieve struct {
+	*condition
+	isMet         bool
+	cost, dropped int
+}
+
+func sievesOf(met, unmet []condition) (sieves []sieve) {
+	for i := range slices.Backward(met) { // The later ones have the shorter lists, as a rule.
+		if c := &met[i]; c.sources != nil || !c.terms[0].inFacts() {
+			sieves = append(sieves, sieve{condition: c, isMet: true})
+		}
+	}
+	for i := range unmet {
+		sieves = append(sieves, sieve{condition: &unmet[i]})
+	}
+	return sieves
+}
+
+// price is what it has taken to drop one candidate, in entries.
+func (v *sieve) price() float64 { return float64(v.cost) / float64(v.dropped+1) }
 
 type entry struct {
 	listing.Position
@@ -86,6 +111,7 @@ type entry struct {
 type stretch struct {
 	entries []entry
 	reached listing.Position
+	cost    int // In entries.
 }
 
 func (s *stretch) has(at listing.Position) bool {
@@ -95,13 +121,14 @@ func (s *stretch) has(at listing.Position) bool {
 
 // scan passes over about size entries of a condition's lists, from the cursor back to oldest.
 func (s *search) scan(c *condition, lists []Term, oldest listing.Position, size int) (stretch, error) {
-	out := stretch{reached: oldest}
+	out := stretch{reached: oldest, cost: listCost * len(lists)}
 	for _, list := range lists {
 		left := min(size, max(leastShare, sharesOverlap*size/len(lists)))
 		err := s.from.ScanBack(archive.Range{From: list.key(out.reached), To: list.key(s.cursor)}, func(key, value []byte) bool {
 			if f, notes := decodeFacts(value); s.passes(f) && c.holds(list, f, notes) {
 				out.entries = append(out.entries, entry{positionOf(key), f})
 			}
+			out.cost++
 			if left--; left == 0 {
 				out.reached = positionOf(key)
 			}
@@ -135,36 +162,37 @@ func (s *search) round(oldest listing.Position, size int) (candidates []entry, e
 		}
 	}
 	candidates = best.entries
-	for i := range slices.Backward(s.met) { // The later ones have the shorter lists, as a rule.
-		if c := &s.met[i]; i != s.winner && err == nil && (c.sources != nil || !c.terms[0].inFacts()) {
-			candidates, err = s.sift(candidates, c, true)
+	slices.SortStableFunc(s.sieves, func(a, b sieve) int { return cmp.Compare(a.price(), b.price()) })
+	for i := 0; i < len(s.sieves) && err == nil; i++ {
+		if v := &s.sieves[i]; v.condition != &s.met[s.winner] {
+			candidates, err = s.sift(candidates, v, isRace)
 		}
-	}
-	for i := 0; i < len(s.unmet) && err == nil; i++ {
-		candidates, err = s.sift(candidates, &s.unmet[i], false)
 	}
 	s.rounds, s.cursor = s.rounds+1, best.reached
 	return candidates, err
 }
 
-// sift drops the candidates that a condition's lists rule out, as far as that is cheaper than to read their rows.
-func (s *search) sift(candidates []entry, c *condition, isMet bool) ([]entry, error) {
+// sift drops the candidates that a sieve's lists rule out, as far as that is cheaper than to read their rows.
+// One that has not been is left out until it is tried anew.
+func (s *search) sift(candidates []entry, v *sieve, anew bool) ([]entry, error) {
 	doubtful, oldest := 0, s.cursor
 	for _, e := range candidates {
-		if !c.hasSource(e.facts) {
+		if !v.hasSource(e.facts) {
 			doubtful, oldest = doubtful+1, e.Position
 		}
 	}
-	if doubtful == 0 || doubtful < len(c.terms) { // To open a list costs about as much as to read a row.
+	if doubtful == 0 || rowCost*doubtful < listCost*len(v.terms) || !anew && v.price() > rowCost {
 		return candidates, nil
 	}
-	listed, err := s.scan(c, c.terms, oldest, rowCost*doubtful)
-	return slices.DeleteFunc(candidates, func(e entry) bool {
-		if c.hasSource(e.facts) || listed.has(e.Position) {
-			return !isMet
+	listed, err := s.scan(v.condition, v.terms, oldest, rowCost*doubtful)
+	kept := slices.DeleteFunc(candidates, func(e entry) bool {
+		if v.hasSource(e.facts) || listed.has(e.Position) {
+			return !v.isMet
 		}
-		return isMet && e.Compare(listed.reached) >= 0
-	}), err
+		return v.isMet && e.Compare(listed.reached) >= 0
+	})
+	v.cost, v.dropped = v.cost/2+listed.cost, v.dropped/2+len(candidates)-len(kept)
+	return kept, err
 }
 
 func (s *search) passes(f facts) bool {

@@ -28,6 +28,7 @@ var (
 	stored   = flag.Int("alerts", 200_000, "how many alerts BenchmarkSearch stores")
 	farms    = flag.Int("farms", 14, "how many farms they are of")
 	subjects = flag.Bool("subjects", true, "whether it also searches by verdict, code, component and words")
+	draw     = flag.Uint64("draw", 0, "which searches it makes")
 	folder   = flag.String("folder", "", "where it keeps them, for later runs with -alerts 0")
 )
 
@@ -162,6 +163,23 @@ func TestSearchAgreesWithLookingAtEveryAlert(t *testing.T) {
 	}
 }
 
+func TestASearchSiftsByTheShortListBeforeTheLongOne(t *testing.T) {
+	a, rng, rows := open(t, vfs.NewMem(), "/archive"), rand.New(rand.NewPCG(4, 4)), map[records.AlertID]*index.Row{}
+	const alerts = 20_000
+	for i := range alerts {
+		r := row(rng, start+sample.Time(i)*sample.Minute, alerts)
+		r.Alert.Standing, r.Alert.Key.Turbine, r.Alert.Shelved = records.Provisional, 1+i%20, i%19 == 0 && i%20 != 0
+		r.Alert.Ack, r.Review = nil, nil
+		rows[r.Alert.ID()] = r
+	}
+	put(t, a, rows)
+	from := &counting{Reader: a}
+	got, err := index.Search(t.Context(), from, listing.Query{Limit: 100, Turbine: 1, Shelved: new(true), Standing: records.Provisional, Acked: new(false)})
+	if len(got) > 0 || err != nil || from.entries > alerts/2 || from.gets > 20 {
+		t.Errorf("it found %d alerts (%v), with %d entries and %d rows read", len(got), err, from.entries, from.gets)
+	}
+}
+
 // BenchmarkSearch has 50 people each search about once a second, on the real disk.
 func BenchmarkSearch(b *testing.B) {
 	const batch, people = 2000, 50
@@ -189,7 +207,7 @@ func BenchmarkSearch(b *testing.B) {
 		var users sync.WaitGroup
 		for person := range uint64(people) {
 			users.Go(func() {
-				rng := rand.New(rand.NewPCG(round, person))
+				rng := rand.New(rand.NewPCG(*draw<<32|round, person))
 				time.Sleep(time.Duration(rng.Int64N(int64(time.Second))))
 				q := query(rng)
 				if *subjects {

@@ -241,13 +241,15 @@ func (g *Group) Problem() string {
 	return cmp.Or(g.releaseProblem(), g.membershipProblem())
 }
 
+// HungAfter is how long a write takes, before its disk counts as hanging.
+const HungAfter = 8 * time.Second
+
 // Stalled reports whether this machine's disk fails or hangs. Since it acknowledges
 // nothing, the leader soon stops sending to it, and its Machine falls behind.
 func (g *Group) Stalled() bool {
-	const hung = 8 * time.Second
 	g.mu.Lock()
 	defer g.mu.Unlock()
-	return g.disk.err != nil || !g.disk.since.IsZero() && time.Since(g.disk.since) > hung
+	return g.disk.err != nil || !g.disk.since.IsZero() && time.Since(g.disk.since) > HungAfter
 }
 
 // Applying reports whether the Machine is working through commands that are committed.

@@ -19,13 +19,13 @@
 //   - Urgent: Alerts. Of a backlog, the active ones go first, by severity. One failed block in a
 //     million, at 3% loss or more. A lone packet gets 3 repairs.
 //   - Tail: The end of a snapshot, status. Related streams lose this class while triggering ones
-//     have waited for 2 s. One in 2,000, at 1% loss or more.
+//     have waited for 2 s, but for a lone picture's last piece on a fast link. One in 2,000, at 1% loss or more.
 //   - Bulk: The rest. Alerts with over 512 bytes of notes go first. One in 170, and only for the
 //     end of a burst, when the link is idle.
 //
 // A repair is a Reed-Solomon packet that stands in for any one packet of a block of up to 64. Their
 // number follows the measured loss. They go ahead of waiting data only for a block of four or more.
-// What repairs cannot rebuild is sent again.
+// What repairs cannot rebuild is sent again, at its message's rank.
 //
 // # Rate
 //

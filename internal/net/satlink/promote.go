@@ -20,7 +20,23 @@ func (c *conn) Waits(msg []byte) bool {
 
 // find returns the index of the message that was sent from a very slice, or -1.
 func (h messageHeap) find(data []byte) int {
-	return slices.IndexFunc(h, func(m *message) bool { return len(data) > 0 && len(m.data) > 0 && &m.data[0] == &data[0] })
+	return slices.IndexFunc(h, func(m *message) bool { return len(data) > 0 && firstByte(m.data) == &data[0] })
+}
+
+func firstByte(data []byte) *byte {
+	if len(data) == 0 {
+		return nil
+	}
+	return &data[0]
+}
+
+func (m *message) promote(class Class, rank int64) {
+	m.rank, m.vital = min(m.rank, rank), m.vital || class&Cause != 0
+	if m.id == 0 { // All its fragments must name one class.
+		m.class = min(m.class, class&^Cause)
+	} else if class&^Cause < m.class {
+		m.rank = headOfClass
+	}
 }
 
 func (q *sendQueue) promote(data []byte, class Class, rank int64) {
@@ -30,13 +46,13 @@ func (q *sendQueue) promote(data []byte, class Class, rank int64) {
 			continue
 		}
 		m := heap.Remove(&q.waiting[was], i).(*message)
-		m.rank, m.vital = min(m.rank, rank), m.vital || class&Cause != 0
-		if m.id == 0 { // All its fragments must name one class.
-			m.class = min(was, class&^Cause)
-		}
+		m.promote(class, rank)
 		q.bytes[was] -= m.unsent
 		q.bytes[m.class] += m.unsent
 		heap.Push(&q.waiting[m.class], m)
 		return
+	}
+	if m := q.flying[firstByte(data)]; m != nil && len(data) > 0 {
+		m.promote(class, rank)
 	}
 }

@@ -3,15 +3,20 @@ package satlink
 import (
 	"container/heap"
 	"fmt"
+	"math"
 )
 
 // messageCost is charged for each message besides its bytes, so that tiny ones are bounded too.
 const messageCost = 256
 
+// headOfClass is the rank of a message that has begun, and so can't be given a higher class.
+const headOfClass = math.MinInt64
+
 // sendQueue holds messages until the peer has all of them, and picks what goes next.
 type sendQueue struct {
 	waiting [classes]messageHeap // Those with something to send.
 	bytes   [classes]int         // What they have to send.
+	flying  map[*byte]*message   // By their first byte, those that have all left once, and may yet need sending again.
 	held    int
 	added   uint64
 	started uint64
@@ -106,9 +111,17 @@ func (q *sendQueue) fill(class Class, room int) (body []byte, parts []part) {
 		}
 		if len(m.todo) == 0 {
 			heap.Pop(&q.waiting[class])
+			q.fly(m)
 		}
 	}
 	return body, parts
+}
+
+func (q *sendQueue) fly(m *message) {
+	if q.flying == nil {
+		q.flying = map[*byte]*message{}
+	}
+	q.flying[firstByte(m.data)] = m
 }
 
 func (q *sendQueue) arrived(parts []part) {
@@ -116,6 +129,7 @@ func (q *sendQueue) arrived(parts []part) {
 		m := p.message
 		if m.inFlight--; m.inFlight == 0 && len(m.todo) == 0 {
 			q.held -= len(m.data) + messageCost
+			delete(q.flying, firstByte(m.data))
 		}
 	}
 }

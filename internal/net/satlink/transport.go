@@ -53,7 +53,7 @@ type Conn interface {
 	// age, and a new one overtakes one that is half sent. The caller must not change
 	// msg afterwards. ErrTooLarge and ErrFull leave the connection usable.
 	Send(msg []byte, class Class, rank int64) error
-	// Promote moves up the message that was sent from the very slice msg, if some of it still waits.
+	// Promote moves up the message that was sent from the very slice msg, if some of it still waits or is lost later.
 	// Neither its class nor its rank gets worse, and one that has begun keeps its class.
 	Promote(msg []byte, class Class, rank int64)
 	// Waits reports whether some of the message that was sent from the very slice msg has yet to leave.

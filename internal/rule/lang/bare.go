@@ -33,6 +33,15 @@ func (s *step) noteBare(l limit, v *value) {
 		}
 	}
 	s.bare = append(s.bare, bare)
+	s.questionMegawatts(l, v)
+}
+
+// questionMegawatts asks about a fraction of a few kilowatts, such as 1.5, on a sensor that reaches as many megawatts.
+func (s *step) questionMegawatts(l limit, v *value) {
+	if v.symbol == "kW" && !v.derived && v.reach.known() && l.x != math.Trunc(l.x) && l.x > 0 && v.reach.has(1000*l.x) {
+		other := measure{unit: unitOf("MW")}.write(l.x)
+		s.ask(l.at, other, "With no unit, this is %s. Did you mean %s?", v.write(l.x), other)
+	}
 }
 
 // noteConverted takes a limit in another unit than the sensor's. x is its number in the sensor's.

@@ -40,6 +40,7 @@ type checker struct {
 	// bare has the limits with no unit that are not yet questioned, and converted those in another unit than their sensor's.
 	bare, converted []typedLimit
 	alertLimits     []testLimit
+	messageAt       span
 }
 
 type typedTime struct {
@@ -285,6 +286,7 @@ func (s *step) message() {
 	}
 	t := s.next()
 	s.finish(noWords)
+	s.messageAt = t.span
 	s.plan.Message = strings.Join(strings.Fields(plainQuotes.Replace(strings.Map(func(r rune) rune { return max(r, ' ') }, t.text))), " ")
 	if utf8.RuneCountInString(s.plan.Message) > MaxMessage {
 		s.stop(t.span, noFix, "A message can be %d characters long at most.", MaxMessage)

@@ -30,6 +30,9 @@ func (s *step) number(v *value, what string) float64 {
 		if t.text == "-" && s.look(1).kind == number {
 			s.stop(t.to(s.look(1).span), "-"+s.look(1).text, "Did you mean -%s? Write the sign next to the number.", s.look(1).text)
 		}
+		if n := s.look(1); t.text == "," && n.kind == number && n.start == t.end && strings.Trim(n.text, "0123456789") == "" {
+			s.stop(t.to(n.span), "0."+n.text, "Did you mean 0.%s? Write a digit before the decimal mark.", n.text)
+		}
 		s.stop(t.span, noFix, "After '%s', write %s in digits.", s.typed(s.since(0)), what)
 	}
 	s.at++
@@ -174,7 +177,7 @@ func (s *step) limit(v *value) (float64, span) {
 }
 
 func (s *step) convert(l limit, v *value) float64 {
-	if isTest(s) {
+	if isTest(s) || s.head == "clear" {
 		s.alertLimits = append(s.alertLimits, testLimit{l, severities[s.head]})
 	}
 	own := v.measure
@@ -219,14 +222,22 @@ func (s *step) convert(l limit, v *value) float64 {
 
 // noteConversion says what a limit is in the sensor's unit. The rule keeps every digit, and people are shown five.
 func (s *step) noteConversion(l limit, v *value, x float64) {
-	const shownDigits, longestExact = 5, 8
-	if rounded(x, longestExact) == x {
+	short := shortened(x)
+	if short == x {
 		s.note("%s is %s.", s.typed(l.at), v.write(x))
 		return
 	}
-	short := rounded(x, max(shownDigits, len(decimal(math.Trunc(math.Abs(x))))))
 	s.shortened = append(s.shortened, decimal(math.Abs(x)), decimal(math.Abs(short)))
 	s.note("%s is about %s.", s.typed(l.at), v.write(short))
+}
+
+// shortened gives five digits of a converted number that has not come out even.
+func shortened(x float64) float64 {
+	const shownDigits, longestExact = 5, 8
+	if rounded(x, longestExact) == x {
+		return x
+	}
+	return rounded(x, max(shownDigits, len(decimal(math.Trunc(math.Abs(x))))))
 }
 
 // refuseUnit stops at a limit whose unit measures something else than the value.

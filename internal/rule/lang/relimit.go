@@ -3,7 +3,10 @@ package lang
 import (
 	"cmp"
 	"errors"
+	"maps"
+	"regexp"
 	"slices"
+	"strconv"
 	"strings"
 	"unicode"
 
@@ -13,19 +16,20 @@ import (
 // Relimited is a rule's text with another limit.
 type Relimited struct {
 	Text string
+	// Name is the one that was given, with the new limit if it told the old one.
+	Name string
 	// Units are those that the old limit was taken in, and Sorts tell limits apart that share only their number.
 	Units, Sorts []string
 }
 
-// WithLimit returns a rule's text with another number wherever an alert's limit is from.
+// WithLimit returns a rule's text with another number wherever an alert's limit or clearing level is from, and where its message or name tells that.
 // Both are typed as in a rule. With no unit, from is in the limit's own or else the sensor's, and to is in that of from.
 // Each limit keeps the unit that it is written in, and a range that is even about zero stays so.
-func (v *Vocabulary) WithLimit(text, from, to string) (Relimited, error) {
+func (v *Vocabulary) WithLimit(name, text, from, to string) (Relimited, error) {
 	names := v.newIndex()
 	c := &checker{text: text, names: names, cat: names.cat}
 	_ = refusalOf(c.compile) // Saving such a rule says what is wrong with it.
-	slices.SortFunc(c.alertLimits, func(a, b testLimit) int { return b.digits.start - a.digits.start })
-	out, changed := Relimited{Text: text}, map[span]float64{}
+	out, changed := Relimited{Text: text, Name: name}, map[span]float64{}
 	for _, l := range c.alertLimits {
 		old, err := c.readLimit(from)
 		if err != nil {
@@ -35,7 +39,7 @@ func (v *Vocabulary) WithLimit(text, from, to string) (Relimited, error) {
 			old.borrowUnit(l.limit)
 		}
 		was, _ := c.inOwnUnit(l.limit)
-		if x, err := c.inOwnUnit(old); err != nil || x != was {
+		if x, err := c.inOwnUnit(old); err != nil || x != was && !c.isRoundedFrom(l.limit, old) {
 			continue
 		}
 		wanted, err := c.readLimit(to)
@@ -55,16 +59,59 @@ func (v *Vocabulary) WithLimit(text, from, to string) (Relimited, error) {
 		}
 		out.Units, out.Sorts = append(out.Units, unit), append(out.Sorts, c.sortOf(l, was, unit))
 	}
+	edits, retold := map[span]string{}, map[float64]retelling{}
 	for _, l := range c.alertLimits {
 		if x, ok := changed[l.digits]; ok {
-			out.Text = out.Text[:l.digits.start] + c.dashBefore(l.limit, x) + decimal(x) + out.Text[l.digits.end:]
+			edits[l.digits] = c.dashBefore(l.limit, x) + decimal(x)
+			retold[l.x] = retelling{x, cmp.Or(l.unit.symbol, c.value.symbol)}
 		}
+	}
+	out.Name, edits[c.messageAt] = retell(name, retold), retell(text[c.messageAt.start:c.messageAt.end], retold)
+	for _, at := range slices.SortedFunc(maps.Keys(edits), func(a, b span) int { return b.start - a.start }) {
+		out.Text = out.Text[:at.start] + edits[at] + out.Text[at.end:]
 	}
 	out.Units, out.Sorts = slices.Compact(slices.Sorted(slices.Values(out.Units))), slices.Compact(slices.Sorted(slices.Values(out.Sorts)))
 	return out, nil
 }
 
-// testLimit is a limit of an alert's test. A rule has one test of each severity.
+// isRoundedFrom reports whether a limit is what WithLimit writes for another.
+func (c *checker) isRoundedFrom(l, other limit) bool {
+	x, err := c.inUnitOf(l, other)
+	return err == nil && x == l.x
+}
+
+// retelling is a new limit, in the unit that it is written in.
+type retelling struct {
+	x    float64
+	unit string
+}
+
+// toldNumber is a number in people's words, with any word of comparison before it, and what stands after it.
+var toldNumber = regexp.MustCompile(`(?i)(\b(?:above|over|below|under|beyond|exceeds|than|limit(?: of| is)?) +|[<>≥≤±]=? *|^|[ ("'“„])(-?\d+(?:[-–:.,]\d+)*)( ?[\pL°%/]*)`)
+
+// inThousands is a number whose commas are no decimal mark.
+var inThousands = regexp.MustCompile(`^-?[1-9]\d{0,2}(,\d{3})+(\.\d+)?$`)
+
+// retell changes the numbers of a name or a message that are plainly a limit: those with its unit, and bare ones after a word such as "above".
+// "Bearing 3", "over 3 days" and "later than 3:30" stay as they are.
+func retell(words string, limits map[float64]retelling) string {
+	return toldNumber.ReplaceAllStringFunc(words, func(found string) string {
+		m := toldNumber.FindStringSubmatch(found)
+		if inThousands.MatchString(m[2]) {
+			m[2] = strings.ReplaceAll(m[2], ",", "")
+		}
+		x, err := strconv.ParseFloat(strings.Replace(m[2], ",", ".", 1), 64)
+		to, isLimit := limits[x]
+		isCompared, after := strings.Trim(m[1], ` ("'“„`) != "", strings.TrimSpace(m[3])
+		isBare := slices.Contains([]string{"", "for", "on", "at", "while", "and", "or"}, strings.ToLower(after))
+		if err == nil && isLimit && (isCompared && isBare || after != "" && SameUnit(after, to.unit)) {
+			return m[1] + decimal(to.x) + m[3]
+		}
+		return found
+	})
+}
+
+// testLimit is a limit of an alert's test or, with no severity, its clearing level. A rule has one test of each severity.
 type testLimit struct {
 	limit
 	severity plan.Severity
@@ -95,6 +142,8 @@ func (c *checker) sortOf(l testLimit, x float64, unit string) string {
 	}
 	if i := slices.IndexFunc(c.plan.Tests, func(t plan.Test) bool { return t.Severity == l.severity }); i >= 0 {
 		words = append(words, sideCrossed(c.plan.Tests[i], x))
+	} else {
+		words = append(words, "clear "+string(c.plan.Clear.Check))
 	}
 	return strings.Join(append(words, "in "+cmp.Or(unit, "no unit")), ", ")
 }
@@ -155,8 +204,10 @@ func (c *checker) inOwnUnit(l limit) (x float64, err error) {
 // inUnitOf returns a limit in the unit that another is written in.
 func (c *checker) inUnitOf(other, l limit) (float64, error) {
 	x, err := c.inOwnUnit(l)
-	if err != nil || !other.hasUnit {
+	if err != nil || !other.hasUnit && x == l.x {
 		return x, err
+	} else if !other.hasUnit {
+		return shortened(x), nil
 	} else if l.unit == other.unit && l.per == other.per {
 		return l.x, nil
 	}
@@ -164,7 +215,7 @@ func (c *checker) inUnitOf(other, l limit) (float64, error) {
 	if other.per != 0 {
 		scale *= float64(c.value.per) / float64(other.per)
 	}
-	return rounded((x-shift)/scale, exactDigits-2), nil
+	return shortened(rounded((x-shift)/scale, exactDigits-2)), nil
 }
 
 // refusalOf returns the words with which some checking stops, if it does.

@@ -1,6 +1,7 @@
 package lang
 
 import (
+	"cmp"
 	"strings"
 	"testing"
 
@@ -32,12 +33,15 @@ func TestALimitIsChangedHoweverItIsWritten(t *testing.T) {
 		{"alert if outside -9-6", "6", "-2", "alert if outside -9 to -2 in °C"},
 		{"warn if above 95 | critical if above 95 for 1 min", "95", "100", "warn if above 100 | critical if above 100 for 1 min in °C"},
 		{"rate of change over 10s | alert if above 2 °C/min", "2", "3", "rate of change over 10s | alert if above 3 °C/min in °C/min"},
-		{"only while power above 95 | alert if above 99 | clear below 95", "95", "92", "only while power above 95 | alert if above 99 | clear below 95 in "},
+		{"only while power above 95 | alert if above 99 | clear below 95", "95", "92", "only while power above 95 | alert if above 99 | clear below 92 in °C"},
+		{"alert if above 95", "203 F", "210", "alert if above 98.889 in °F"},
+		{"alert if above 98.889", "210 F", "212", "alert if above 100 in °F"},
+		{`message "Over 95, or 95°C: call 95" | alert if above 95`, "95", "100", `message "Over 100, or 100°C: call 95" | alert if above 100 in °C`},
 		{"alert if above 95", "95", "1,800", "error: 1,800 could mean"},
 		{"alert if above 95", "95", "9 bar", "error: Gearbox oil temp is measured in"},
 		{"alert if above 95", "hot", "92", "error: Write a limit in digits"},
 	} {
-		rule, err := names.WithLimit(read+c[0], c[1], c[2])
+		rule, err := names.WithLimit("", read+c[0], c[1], c[2])
 		if got := strings.TrimPrefix(rule.Text, read) + " in " + strings.Join(rule.Units, ", "); err == nil && got != c[3] || err != nil && !strings.HasPrefix("error: "+err.Error(), c[3]) {
 			t.Errorf("%q: got %s, %v", c, got, err)
 		}
@@ -55,9 +59,36 @@ func TestLimitsThatShareOnlyTheirNumberAreToldApart(t *testing.T) {
 		"alert if outside -10 to 10":               "outside ±, in °C",
 		"warn if below 10 | critical if above 10 ": "above, in °C; below, in °C",
 	} {
-		rule, err := names.WithLimit("read gearbox oil temp | "+text, "10", "12")
+		rule, err := names.WithLimit("", "read gearbox oil temp | "+text, "10", "12")
 		if got := strings.Join(rule.Sorts, "; "); err != nil || got != want {
 			t.Errorf("%q: got %q, %v, want %q", text, got, err, want)
+		}
+	}
+}
+
+func TestANamesNumberIsReadWhole(t *testing.T) {
+	names := NewVocabulary(catalog.Reference(1, 3))
+	for _, c := range [][5]string{
+		{"Over 1,500 kW", "1500", "1500", "1600", "Over 1600 kW"},
+		{"Over 1,500", "1.5 MW", "1.5", "1.6", "Over 1,500"},
+		{"Over 1,5 MW", "1.5 MW", "1.5", "1.6", "Over 1.6 MW"},
+		{"Over 0,125 MW", "0.125 MW", "0.125", "0.2", "Over 0.2 MW"},
+		{"Over 10: call, no later than 10:30, if over 10-12", "10", "10", "11", "Over 11: call, no later than 10:30, if over 10-12"},
+	} {
+		if rule, err := names.WithLimit(c[0], "read power | alert if above "+c[1], c[2], c[3]); err != nil || rule.Name != c[4] {
+			t.Errorf("%q becomes %q, %v", c[0], rule.Name, err)
+		}
+	}
+}
+
+func TestANameFollowsOnlyTheLimitThatItTells(t *testing.T) {
+	names := NewVocabulary(catalog.Reference(1, 3))
+	for name, want := range map[string]string{
+		"Oil above 30": "Oil above 35", "Oil >30 for 30 min": "Oil >35 for 30 min", "30 °C oil": "35 °C oil", "Oil (30C)": "Oil (35C)",
+		"Turbine 30": "", "T30 over 30 days": "", "above 300": "", "above 30.5": "", "above 30 bar": "", "above -30": "",
+	} {
+		if rule, err := names.WithLimit(name, "read gearbox oil temp | alert if above 30", "30", "35"); err != nil || rule.Name != cmp.Or(want, name) {
+			t.Errorf("%q becomes %q, %v", name, rule.Name, err)
 		}
 	}
 }

@@ -143,10 +143,7 @@ func (s *scadaSource) Locate(sample.Time) (row, line int) { return 0, 0 }
 
 // Notes says what the file has that was not used.
 func (s *scadaSource) Notes() []string {
-	notes := s.file.Notes()
-	if s.file.Impossible > 0 {
-		notes = append(notes, fmt.Sprintf("Left out as impossible: %s. The first is in %v.", api.Count(s.file.Impossible, "value"), s.file.FirstImpossible))
-	}
+	notes := append(s.file.Notes(), s.file.Odd.First...)
 	if len(s.file.LeftOut) > 0 {
 		notes = append(notes, fmt.Sprintf("These columns name no sensor, and are left out: %s.", catalog.SomeOf(s.file.LeftOut)))
 	}
@@ -156,9 +153,12 @@ func (s *scadaSource) Notes() []string {
 // fill reads all of the file.
 func (s *scadaSource) fill(t *trends) (Summary, error) {
 	sum := Summary{Span: sample.Span{From: sample.Forever}, Untested: map[int]string{}}
-	err := s.file.Each(func(_ api.TrendRow, v trend.Value) error {
+	err := s.file.Each(func(r api.TrendRow, v trend.Value) error {
 		sum.Span = sample.Span{From: min(sum.Span.From, v.Period.Start()), To: max(sum.Span.To, v.Period.End())}
-		if t.groups[v.Group] {
+		if t.groups[v.Group] && r.Mean == nil {
+			*t.sum(v.Group, v.Period, v.Sensor) = trend.Sum{}
+			sum.Samples--
+		} else if t.groups[v.Group] {
 			t.sum(v.Group, v.Period, v.Sensor).AddStat(v.Scale, v.Stat)
 			sum.Samples++
 		}

@@ -415,6 +415,20 @@ func TestClockOffsetsAreShown(t *testing.T) {
 	}
 }
 
+func TestTheLastMillisecondOfASlewIsShown(t *testing.T) {
+	l := newLone(t, false)
+	rows := regular(100*ms, l.Window)
+	for i := range rows {
+		rows[i].offset = 126
+	}
+	rows[0].offset = ms + 125
+	s := store{}
+	s.add(l.place, l.piece(l.Window, rows))
+	if p := assembled(t, l.Scope, s); len(p.Clocks) != 1 || p.Clocks[0].Offset != ms+125 {
+		t.Errorf("clocks %+v, want the first sample's", p.Clocks)
+	}
+}
+
 // FuzzPiece checks that no runs that a farm could send crash checking or reading.
 func FuzzPiece(f *testing.F) {
 	l := newLone(f, false)

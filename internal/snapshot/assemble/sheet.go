@@ -84,7 +84,11 @@ type Sensors struct {
 // Offsets that differ by less are those of one clock.
 const nudge = sample.Millisecond
 
-func sameClock(a, b sample.Time) bool { return max(a-b, b-a) < nudge }
+// sameClock never takes an offset that a record shows for one that it doesn't, since the lesser stands for both.
+func sameClock(a, b sample.Time) bool {
+	isNone := func(d sample.Time) bool { return max(d, -d) < nudge }
+	return isNone(a-b) && isNone(a) == isNone(b)
+}
 
 // addClock joins c to an entry with the same turbine and offset, or appends it.
 func addClock(clocks []Clock, c Clock) []Clock {

@@ -11,7 +11,8 @@ import (
 )
 
 // Commands says what Do takes.
-const Commands = "kill, power-off, restart, pause, resume, wipe, cut-off or reconnect, and a node's name;\n" +
+const Commands = "kill, power-off, restart, pause, resume, wipe, cut-off, reconnect or end-crawl, and a node's name;\n" +
+	"crawl, a node's name and the part of a core that it may use, such as 0.05;\n" +
 	"link-down, link-up or grid-fault, and a farm's number; overheat, a farm's number, a turbine's and perhaps seconds;\n" +
 	"or an event of a script, as JSON"
 
@@ -30,11 +31,16 @@ func (c *Cluster) Do(line string) error {
 	}
 	onNode := map[string]func(string) error{
 		"kill": c.Kill, "power-off": c.CutPower, "restart": c.Restart, "pause": c.Pause, "resume": c.Resume,
-		"wipe": c.Wipe, "cut-off": c.CutOff, "reconnect": c.Reconnect,
+		"wipe": c.Wipe, "cut-off": c.CutOff, "reconnect": c.Reconnect, "end-crawl": c.EndRation,
 	}
 	verb := words[0]
 	if do := onNode[verb]; do != nil && len(words) == 2 {
 		return do(words[1])
+	}
+	if verb == "crawl" && len(words) == 3 {
+		if cores, err := strconv.ParseFloat(words[2], 64); err == nil && cores > 0 && cores <= 1 {
+			return c.Ration(words[1], cores)
+		}
 	}
 	var numbers []int
 	for _, word := range words[1:] {

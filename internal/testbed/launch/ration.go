@@ -21,6 +21,9 @@ func (c *Cluster) Ration(name string, cores float64) error {
 		if err != nil {
 			return err
 		}
+		if p.endRation != nil {
+			p.endRation()
+		}
 		ctx, stop := context.WithCancel(c.ctx)
 		done := make(chan struct{})
 		p.endRation = func() { stop(); <-done }

@@ -25,7 +25,6 @@ func (c *checker) checkPicture(subject any, a *alert, p *api.Picture, d *downloa
 		c.broken(PartialIsTrue, subject, "is partial, and lists nothing as missing")
 	}
 	due := c.spread(p.Raw)
-	c.checkMarkers(subject, a, p, due)
 	c.checkNumbering(subject, p, due, d)
 	unlisted := slices.DeleteFunc(c.scope(a), func(part api.Part) bool { return within(part, p.Raw) })
 	for g, spans := range c.spread(unlisted) {

@@ -3,11 +3,14 @@ package promise
 import (
 	"bytes"
 	"context"
+	"maps"
 	"math"
 	"slices"
+	"sync"
 
 	"github.com/windsnap/windsnap/api"
 	"github.com/windsnap/windsnap/client"
+	"github.com/windsnap/windsnap/internal/base/must"
 	"github.com/windsnap/windsnap/internal/sample"
 	"github.com/windsnap/windsnap/internal/testbed/promise/oracle"
 	"github.com/windsnap/windsnap/internal/testbed/sim"
@@ -86,6 +89,10 @@ type download struct {
 	samples  int64 // Raw ones.
 }
 
+func newDownload(m api.Manifest) *download {
+	return &download{Manifest: m, tracks: map[api.Stream]*track{}, whole: map[group]sample.Spans{}, consumed: map[api.Stream][]api.Range{}}
+}
+
 func (d *download) track(s api.Stream, step sample.Time) *track {
 	if d.tracks[s] == nil {
 		d.tracks[s] = &track{step: step}
@@ -104,44 +111,64 @@ func (c *checker) fetch(ctx context.Context, hq Headquarters, request client.Sam
 	if err != nil {
 		return nil, err
 	}
-	d := &download{Manifest: in.Manifest, tracks: map[api.Stream]*track{}, whole: map[group]sample.Spans{}, consumed: map[api.Stream][]api.Range{}}
+	d := newDownload(in.Manifest)
 	c.checkTimings(subject, d)
 	var causes []int
 	if a != nil && len(a.rule.plan.Steps) > 0 {
 		causes = inputKinds(c.on(a.rule, a.Farm), a.Key)
 	}
-	var scratch []byte
+	shares := make([]*share, workers())
+	var comparing sync.WaitGroup
+	for i := range shares {
+		shares[i] = newShare(in.Manifest)
+		comparing.Go(func() { c.takeRuns(subject, shares[i]) })
+	}
 	err = in.Read(func(farm, turbine int, r *api.Run) error {
-		g, t := group{farm, turbine, int(r.Kind)}, c.model.Turbine(farm, turbine)
-		if t == nil || !slices.Contains(t.Kinds(), r.Kind) || r.First+r.Sensors > c.cat.Kinds[r.Kind].Count {
-			c.broken(Contiguous, subject, "has samples of %v, which does not exist", g.stream(r.First))
-			return nil
-		}
-		d.samples, d.whole[g] = d.samples+int64(r.Count*r.Sensors), nil
-		isCause := slices.Contains(causes, g.kind) && farm == a.Farm
-		if wiring := c.model.Wiring(); wiring.OwnTimes() || wiring.IsRead() {
-			for column := range r.Sensors {
-				c.takeOwnTimes(subject, d, g, r, r.First+column, isCause)
-			}
-			return nil
-		}
-		scratch = c.compareRun(subject, d, g, r, scratch[:0])
-		for column := range r.Sensors {
-			stream := g.stream(r.First + column)
-			track := d.track(stream, t.Step(r.Kind))
-			if !track.add(stretch{r.Incarnation, r.Seq, r.Seq + uint64(r.Count) - 1, r.Time(0), r.End()}) {
-				c.broken(Contiguous, subject, "repeats or reorders samples of %v at %s", stream, clock(r.Time(0)))
-			} else if isCause {
-				for row := range r.Count {
-					track.points = append(track.points, oracle.Point{Time: r.Time(row), Value: r.Value(row, column)})
-				}
-			}
-		}
+		g := group{farm, turbine, int(r.Kind)}
+		shares[uint(31*g.turbine+g.kind)%uint(len(shares))].runs <- rawRun{g, r.Append(nil), slices.Contains(causes, g.kind) && farm == a.Farm}
 		return nil
 	}, func(s *api.Sample) error {
 		c.keepDerived(subject, d, a, s)
 		return nil
 	})
+	for _, s := range shares {
+		close(s.runs)
+	}
+	comparing.Wait()
+	for _, s := range shares {
+		maps.Copy(d.tracks, s.tracks)
+		maps.Copy(d.whole, s.whole)
+		d.samples += s.samples
+	}
+	return d, err
+}
+
+// share is the groups of a download whose raw samples one goroutine compares.
+type share struct {
+	*download
+	runs chan rawRun
+
+	decimals
+	values    []byte
+	sent, got []sample.Point
+}
+
+type rawRun struct {
+	group
+	encoded []byte
+	isCause bool
+}
+
+func newShare(m api.Manifest) *share {
+	return &share{download: newDownload(m), runs: make(chan rawRun, 256)}
+}
+
+func (c *checker) takeRuns(subject any, d *share) {
+	for next := range d.runs {
+		var r api.Run
+		must.Get(r.Parse(next.encoded))
+		c.takeRun(subject, d, next.group, &r, next.isCause)
+	}
 	for g := range d.whole {
 		whole := sample.Spans{{From: 0, To: sample.Forever}}
 		for sensor := range c.cat.Kinds[g.kind].Count {
@@ -149,7 +176,34 @@ func (c *checker) fetch(ctx context.Context, hq Headquarters, request client.Sam
 		}
 		d.whole[g] = whole
 	}
-	return d, err
+}
+
+// takeRun compares a run with what was sent, and adds it to its sensors' tracks.
+func (c *checker) takeRun(subject any, d *share, g group, r *api.Run, isCause bool) {
+	t := c.model.Turbine(g.farm, g.turbine)
+	if t == nil || !slices.Contains(t.Kinds(), r.Kind) || r.First+r.Sensors > c.cat.Kinds[r.Kind].Count {
+		c.broken(Contiguous, subject, "has samples of %v, which does not exist", g.stream(r.First))
+		return
+	}
+	d.samples, d.whole[g] = d.samples+int64(r.Count*r.Sensors), nil
+	if wiring := c.model.Wiring(); wiring.OwnTimes() || wiring.IsRead() {
+		for column := range r.Sensors {
+			c.takeOwnTimes(subject, d, g, r, r.First+column, isCause)
+		}
+		return
+	}
+	d.values = c.compareRun(subject, d.download, g, r, d.values[:0])
+	for column := range r.Sensors {
+		stream := g.stream(r.First + column)
+		track := d.track(stream, t.Step(r.Kind))
+		if !track.add(stretch{r.Incarnation, r.Seq, r.Seq + uint64(r.Count) - 1, r.Time(0), r.End()}) {
+			c.broken(Contiguous, subject, "repeats or reorders samples of %v at %s", stream, clock(r.Time(0)))
+		} else if isCause {
+			for row := range r.Count {
+				track.points = append(track.points, oracle.Point{Time: r.Time(row), Value: r.Value(row, column)})
+			}
+		}
+	}
 }
 
 // checkTimings wants no right clock corrected. compareRun holds every sample to its true time, so no mark is ever needed.

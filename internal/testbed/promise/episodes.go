@@ -45,7 +45,7 @@ func (c *checker) checkStory() {
 				c.broken(AlertsAreRight, a, "is not in the story")
 			}
 			continue
-		case c.lacksOnlyTime(a):
+		case a.lacksOnlyTime:
 		case !saved(&a.Alert.Alert):
 			c.broken(EveryAlertEnds, a, "was still %s when the run ended", a.State)
 		case !allows(here[i].Outcome, a.State):
@@ -151,11 +151,11 @@ func (c *checker) disturbed(r *oracle.Rule, turbine int) bool {
 // Without the backlogs, they are those that it can raise while a gateway is cut off.
 func (c *checker) evaluate(p partition, start sample.Time, backlogs bool) []oracle.Alert {
 	run := &oracle.Run{Rule: c.on(p.rule, p.farm), Span: sample.Span{From: start, To: sample.At(c.rec.Ended)}, Began: c.began(p)}
-	outputs := map[api.Stream][]oracle.Point{}
-	run.Heard = func(key api.Key) []oracle.Point { return c.sentPoints(run, key, false) }
+	outputs, known := map[api.Stream][]oracle.Point{}, new(decimals)
+	run.Heard = func(key api.Key) []oracle.Point { return c.sentPoints(run, key, false, known) }
 	run.Read = func(step int, key api.Key) []oracle.Point {
 		if step == 0 {
-			return c.sentPoints(run, key, backlogs)
+			return c.sentPoints(run, key, backlogs, known)
 		}
 		stream := api.Stream{Step: step, Key: key}
 		if outputs[stream] == nil {
@@ -193,7 +193,7 @@ func (c *checker) began(p partition) sample.Time {
 }
 
 // sentPoints regenerates what one sensor sent, with or without what waited for an outage's end.
-func (c *checker) sentPoints(run *oracle.Run, key api.Key, backlogs bool) (points []oracle.Point) {
+func (c *checker) sentPoints(run *oracle.Run, key api.Key, backlogs bool, known *decimals) (points []oracle.Point) {
 	if key.Sensor == 0 {
 		return nil
 	}
@@ -204,15 +204,17 @@ func (c *checker) sentPoints(run *oracle.Run, key api.Key, backlogs bool) (point
 		late = c.heldBack(g)
 	}
 	for _, span := range late.Holes(sample.Span{From: max(run.Span.From, sample.At(c.rec.Start)), To: run.Span.To}) {
-		if !run.OnlySilent() || c.model.Wiring().OwnTimes() {
+		points = slices.Grow(points, int((span.To-span.From)/t.Step(kind))+2)
+		if !run.OnlySilent() {
 			for _, p := range t.Points(kind, key.Sensor-1, span) {
-				points = append(points, oracle.Point{Time: p.Time, Value: asSent(p.Value, protocol)})
+				points = append(points, oracle.Point{Time: p.Time, Value: known.asSent(p.Value, protocol)})
 			}
 			continue
 		}
-		for r := range t.Layout(kind, span) {
-			for row := range r.Count {
-				points = append(points, oracle.Point{Time: r.Time(row)})
+		times := c.timetable(g.stream(key.Sensor - 1))
+		for _, part := range t.Lost(kind, span).Holes(span) {
+			for at := times.After(part.From); at <= part.To; at = times.After(at) {
+				points = append(points, oracle.Point{Time: at})
 			}
 		}
 	}

@@ -1,6 +1,7 @@
 package promise
 
 import (
+	"math"
 	"slices"
 	"strconv"
 
@@ -61,27 +62,35 @@ func (c *checker) protocol(g group) sim.Protocol {
 	return c.model.Wiring().Protocol(c.cat.Kinds[g.kind].Component)
 }
 
+// decimals remembers what line protocol has made of some values. A converter's steps come again and again.
+type decimals [1 << 12]struct{ value, sent float64 }
+
 // asSent returns the number that a protocol carries for a sensor's value. Line protocol sends a short decimal.
-func asSent(value float64, protocol sim.Protocol) float64 {
+func (known *decimals) asSent(value float64, protocol sim.Protocol) float64 {
 	if protocol != sim.Line {
 		return value
 	}
-	var text [32]byte
-	return must.Get(strconv.ParseFloat(string(sim.AppendDecimal(text[:0], value)), 64))
+	slot := &known[math.Float64bits(value)*0x9e3779b97f4a7c15>>52]
+	if slot.value != value {
+		var text [32]byte
+		slot.value, slot.sent = value, must.Get(strconv.ParseFloat(string(sim.AppendDecimal(text[:0], value)), 64))
+	}
+	return slot.sent
 }
 
 // takeOwnTimes compares one sensor's samples in a run with those sent, and adds them to its
 // track. They are matched by time, since the farm numbers those of the field protocols. No
 // story gives such a sensor a wrong clock.
-func (c *checker) takeOwnTimes(subject any, d *download, g group, r *api.Run, sensor int, isCause bool) {
+func (c *checker) takeOwnTimes(subject any, d *share, g group, r *api.Run, sensor int, isCause bool) {
 	stream, protocol := g.stream(sensor), c.protocol(g)
 	t := d.track(stream, c.model.Turbine(g.farm, g.turbine).Step(r.Kind))
 	if t.times == nil {
 		t.times, t.known = c.timetable(stream), r.Time(0)
 	}
 	span := sample.Span{From: max(r.Time(0)-1, sample.At(c.rec.Start)), To: r.End()}
-	sent := slices.Collect(c.sensor(stream).Points(span))
-	for _, p := range r.AppendPoints(nil, sensor) {
+	d.sent, d.got = slices.AppendSeq(d.sent[:0], c.sensor(stream).Points(span)), r.AppendPoints(d.got[:0], sensor)
+	sent := d.sent
+	for _, p := range d.got {
 		if isCause {
 			t.points = append(t.points, oracle.Point{Time: p.Time, Value: p.Value})
 		}
@@ -95,7 +104,7 @@ func (c *checker) takeOwnTimes(subject any, d *download, g group, r *api.Run, se
 		switch {
 		case len(sent) == 0 || sent[0].Time != p.Time || p.Offset != 0:
 			c.broken(Contiguous, subject, "has a sample of %v at %v with an offset of %d ns, which was never sent", stream, api.Time(p.Time), p.Offset)
-		case p.Quality != 0 || p.Value != asSent(sent[0].Value, protocol):
+		case p.Quality != 0 || p.Value != d.asSent(sent[0].Value, protocol):
 			c.broken(Contiguous, subject, "has a value of %v at %s that is not the one sent", stream, clock(p.Time))
 		case protocol == sim.Batch && (p.Seq != sent[0].Seq || p.Incarnation != sent[0].Incarnation):
 			c.broken(Contiguous, subject, "has the sample of %v at %s with another number than it was sent with", stream, clock(p.Time))
@@ -111,10 +120,11 @@ func (c *checker) follow(subject any, stream api.Stream, t *track, p sample.Poin
 		end := t.stretches[len(t.stretches)-1]
 		nextInTime := t.times.After(end.to) == p.Time
 		nextInNumber := p.Incarnation == end.incarnation && p.Seq == end.last+1
-		lost := c.model.Turbine(stream.Farm, stream.Turbine).Lost(sample.KindID(stream.Kind), sample.Span{From: end.to, To: p.Time})
 		// Over a time in which a switch was not read, nobody knows how often it changed.
-		unknowable := nextInTime && len(lost) > 0
-		if nextInTime != nextInNumber && !unknowable {
+		unknowable := func() bool {
+			return nextInTime && c.model.Turbine(stream.Farm, stream.Turbine).Lost(sample.KindID(stream.Kind), sample.Span{From: end.to, To: p.Time}) != nil
+		}
+		if nextInTime != nextInNumber && !unknowable() {
 			c.broken(Contiguous, subject, "numbers %v %d at %s, and then %d at %s", stream, end.last, clock(end.to), p.Seq, clock(p.Time))
 		}
 	}

@@ -27,11 +27,11 @@ func checkSaved(kindName string, change func([]sample.Point) []sample.Point) (fo
 	g := group{1, 1, slices.IndexFunc(c.cat.Kinds, func(k catalog.Kind) bool { return k.Name == kindName })}
 	span := sample.Span{From: sample.At(start), To: sample.At(start) + sample.Minute}
 
-	d := &download{tracks: map[api.Stream]*track{}}
+	d := newShare(api.Manifest{})
 	for sensor := range c.cat.Kinds[g.kind].Count {
 		points := slices.Collect(c.sensor(g.stream(sensor)).Points(span))
 		for i := range points {
-			points[i].Value = asSent(points[i].Value, c.protocol(g))
+			points[i].Value = d.asSent(points[i].Value, c.protocol(g))
 			points[i].Seq = points[0].Seq + uint64(i)
 		}
 		if change != nil && len(points) > 1 {
@@ -45,7 +45,7 @@ func checkSaved(kindName string, change func([]sample.Point) []sample.Point) (fo
 		}
 	}
 	part := api.Part{Farm: 1, Turbines: []int{1}, Kinds: []int{g.kind}, Span: api.Span{After: api.Time(span.From), Through: api.Time(span.To)}}
-	c.checkContents("it", api.Complete, c.spread([]api.Part{part}), nil, d, func(group) bool { return true })
+	c.checkContents("it", api.Complete, c.spread([]api.Part{part}), nil, d.download, func(group) bool { return true })
 	for _, v := range c.violations {
 		found = append(found, v.Text)
 	}

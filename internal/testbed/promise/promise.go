@@ -72,8 +72,9 @@ type alert struct {
 	*record.Alert
 	rule      *rule
 	sightings []*record.Sighting
-	// picture is headquarters' last word, or nil if it has no such alert.
-	picture *api.Picture
+	// picture is headquarters' last word, or nil if it has no such alert. It loses its bulk as that is checked.
+	picture       *api.Picture
+	lacksOnlyTime bool
 }
 
 func (a *alert) time() sample.Time { return sample.Time(a.Time) }
@@ -200,10 +201,12 @@ func (c *checker) on(r *rule, farm int) *oracle.Rule {
 	return &oracle.Rule{Condition: &r.plan.Condition, Catalog: c.cat, Farm: c.cat.Farm(farm)}
 }
 
+func workers() int { return min(16, runtime.GOMAXPROCS(0)) }
+
 // each does some work for each item, on all cores.
 func each[T any](items []T, do func(i int, item T) error) error {
 	var all errgroup.Group
-	all.SetLimit(min(16, runtime.GOMAXPROCS(0)))
+	all.SetLimit(workers())
 	for i, item := range items {
 		all.Go(func() error { return do(i, item) })
 	}

@@ -85,6 +85,7 @@ func (c *checker) checkSnapshot(ctx context.Context, hq Headquarters, id string,
 	downloads := min(ownDownloads, int(ownSamples/(all.samples+1)))
 	return each(members, func(i int, a *alert) error {
 		defer c.progress.Judged.Add(1)
+		defer c.dropContents(a)
 		if !listed[a.ID] {
 			c.broken(OneID, a, "is not a member of its snapshot %s", id)
 		}
@@ -120,13 +121,22 @@ func (c *checker) fetchPictures(ctx context.Context, hq Headquarters, alerts []*
 			case err != nil:
 				return err
 			default:
-				p.Kinds, a.picture = nil, &p
 				c.checkLater(a, &a.Alert.Alert, &p.Alert)
+				c.checkMarkers(a, a, &p)
+				p.Kinds, p.Models, p.Provenance.Channels, a.picture = nil, nil, nil, &p
 			}
 			c.progress.Fetched.Add(1)
 		}
 		return nil
 	})
+}
+
+// dropContents keeps only what the checks of feeds and episodes need of a picture. A fleet has tens of thousands.
+func (c *checker) dropContents(a *alert) {
+	if p := a.picture; p != nil {
+		a.lacksOnlyTime = c.lacksOnlyTime(a)
+		a.picture = &api.Picture{Alert: p.Alert, Revisions: p.Revisions, Provenance: api.Provenance{DataFrom: p.Provenance.DataFrom}}
+	}
 }
 
 // checkRevisions downloads each saved revision of an alert, of one turbine unless that is zero.
@@ -148,6 +158,7 @@ func (c *checker) checkRevisions(ctx context.Context, hq Headquarters, a *alert,
 			return fmt.Errorf("download %s: %w", subject, err)
 		}
 		c.checkSame(a, &d.Picture.Alert, &a.picture.Alert)
+		c.checkMarkers(subject, a, d.Picture)
 		c.checkPicture(subject, a, d.Picture, d, func(g group) bool { return turbine == 0 || g.farm == a.Farm && g.turbine == turbine })
 		c.checkDerived(subject, a, d)
 		if before != nil {

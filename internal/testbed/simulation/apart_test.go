@@ -1,6 +1,7 @@
 package simulation
 
 import (
+	"fmt"
 	"slices"
 	"testing"
 
@@ -76,4 +77,31 @@ func TestAPartedEdgeEndsNoAlertOnASwitchThatItDoesNotHear(t *testing.T) {
 			}
 		})
 	}, standingAlone(s.turbines))
+}
+
+// partedBesideADeadEdge has the first edge off for good, and another parted from the rest with the rule's gateway. That one tells
+// headquarters of an alert, which hands it back to the leader. Another gateway has had a gap of its own.
+func partedBesideADeadEdge(t *testing.T, edges, parted int) {
+	s := small(rawLimit)
+	s.turbines, s.edges = 1, edges
+	s.gateways = []habit{{protocol: batch, components: []string{"nacelle"}, every: 500 * milli}, {protocol: line, components: []string{"grid"}, every: 500 * milli}}
+	s.trip(rawLimit, 1, 1, 40*second)
+	s.befall(2, sim.Gap, 20*second, 5*second, 0)
+	s.add(fault{kind: powerOff, at: 5 * second, length: never, farm: 1, machine: 1}, away(isolate, parted, 35_000, 75_000))
+	play(t, s, func(r *run) {
+		r.at(0, func() {
+			for i, m := range r.groups[1].machines {
+				if i > 0 && i+1 != parted {
+					r.at(80*second, r.cut(gatewayAddr(1, 1, 1), m.addr()))
+				}
+			}
+		})
+	}, standingAlone(1))
+}
+
+// With no quorum, both edges stay live in the view. Either may have the link.
+func TestAnAlertThatALiveEdgeHasPutsNoGapDownToADeadOne(t *testing.T) {
+	for _, parted := range []int{2, 3} {
+		t.Run(fmt.Sprint("edge ", parted), func(t *testing.T) { partedBesideADeadEdge(t, 3, parted) })
+	}
 }

@@ -122,6 +122,8 @@ func (a *audit) fetchRecords(whole bool) (records []*record) {
 			continue
 		case whole && (i%stride == 0 || alert.State == api.Partial || alert.Revision > 1 || !stands(alert)):
 			fetch = a.fetchAll
+		case !whole && a.mayAwaitALeftOverDoubt(alert):
+			fetch = a.fetchAll
 		case alert.State != api.Partial:
 			continue
 		case a.sent.steppedOver(alert): // Only its samples show whether a revision with the second run is still to come.
@@ -135,6 +137,23 @@ func (a *audit) fetchRecords(whole bool) (records []*record) {
 		records = append(records, rec)
 	}
 	return records
+}
+
+// mayAwaitALeftOverDoubt reports whether a complete record's revision may still rightly be held, so that only its samples show whether the story can end.
+// A field sample of its window has come since it was saved, and its farm has just recovered. An edge that loses a lane can leave a minute's doubt of its times.
+func (a *audit) mayAwaitALeftOverDoubt(alert api.Alert) bool {
+	if alert.State != api.Complete || !a.troubled(alert.Farm).Meets(sample.Span{From: sample.Now() - minute, To: sample.Now()}) {
+		return false
+	}
+	a.sent.mu.Lock()
+	defer a.sent.mu.Unlock()
+	cameSince := func(x *reading) bool { return x.acked > sample.Time(alert.Saved) }
+	for _, s := range a.sent.sensors {
+		if s.Farm == alert.Farm && s.gateway.protocol != batch && slices.ContainsFunc(s.in(window(alert)), cameSince) {
+			return true
+		}
+	}
+	return false
 }
 
 func (a *audit) checkRecords(records []*record) {

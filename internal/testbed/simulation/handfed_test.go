@@ -23,10 +23,14 @@ type handFed struct {
 }
 
 func playHandFed(t *testing.T, isInherited bool, rules []string, story func(*handFed)) {
+	playHandFedAt(t, 1, isInherited, rules, story)
+}
+
+func playHandFedAt(t *testing.T, hz float64, isInherited bool, rules []string, story func(*handFed)) {
 	t.Parallel()
 	synctest.Test(t, func(t *testing.T) {
 		s := small()
-		s.turbines, s.hz, s.taps = 1, 1, []tap{}
+		s.turbines, s.hz, s.taps = 1, hz, []tap{}
 		r, finish := newRun(t, s)
 		defer finish()
 		r.build()

@@ -23,17 +23,34 @@ func (a *audit) hadUnprovedBacklog(p *api.Picture, by sample.Time) bool {
 	return slices.ContainsFunc(p.Raw, func(part api.Part) bool { return slices.ContainsFunc(a.sensorsOf(part), isUnproved) })
 }
 
-// unprovedBacklog returns the last arrival of what a field sensor had sent over 10 s late by one time.
+// backlogAfter is how late a sample must reach the farm, to be of a backlog.
+const backlogAfter = 10 * second
+
+// mayHaveLainUnread reports whether a field gateway sent it in time, and had its answer only when it was as old as a backlog.
+func (x *reading) mayHaveLainUnread() bool {
+	due := min(x.taken, x.stamp) + backlogAfter
+	return x.sensor.gateway.protocol != batch && x.sent != 0 && x.sent <= due && x.acked > due
+}
+
+// read returns when the farm took it in. A starved edge does that long after the sending, and can't tell it from a backlog.
+func (x *reading) read() sample.Time {
+	if x.mayHaveLainUnread() && x.firstCame <= x.acked {
+		return max(x.arrived(), x.firstCame)
+	}
+	return x.arrived()
+}
+
+// unprovedBacklog returns the last arrival of what the farm had read of a field sensor by one time, over 10 s late.
 // It is zero if it had been live for long since, by another time.
 func (s *sensor) unprovedBacklog(sent, by sample.Time) (last sample.Time) {
-	const backlog, proving = 10 * second, 20 * second
+	const proving = 20 * second
 	live := s.longLive()
 	isBacklog := func(x *reading) bool {
-		return x.sent != 0 && x.sent <= sent && x.arrived() > min(x.taken, x.stamp)+backlog && !live[x]
+		return x.sent != 0 && x.sent <= sent && x.read() > min(x.taken, x.stamp)+backlogAfter && !live[x]
 	}
 	for _, x := range s.readings {
-		if isBacklog(x) {
-			last = max(last, x.arrived())
+		if isBacklog(x) && x.read() <= sent {
+			last = max(last, x.read())
 		}
 	}
 	// A Sparkplug node's acknowledgement comes a second after its message, so that of the backlog's own end is later than last too.
@@ -192,5 +209,27 @@ func TestChecksKeepASlowClockLiveThoughItsGatewayWaitsLater(t *testing.T) {
 	s.readings[50].acked += 400 * milli
 	if !s.longLive()[s.readings[60]] {
 		t.Error("a wait after 50 s has put it in doubt again")
+	}
+}
+
+// It is sent at once, and acknowledged 15 s later. Only the logs can say whether it lay unread, or waited for a second disk.
+func TestChecksTakeASampleForABacklogOnlyIfTheFarmReadItLate(t *testing.T) {
+	for came, want := range map[sample.Time]bool{0: false, 21: false, 29: false, 33: true, 36: false} {
+		s := &sensor{kind: &catalog.Kind{Hz: 1}, gateway: &gateway{habit: habit{protocol: line, every: second}}}
+		s.readings = []*reading{{sensor: s, taken: 20 * second, stamp: 20 * second, sent: 20 * second, acked: 35 * second, firstCame: came * second}}
+		if got := s.unprovedBacklog(minute, minute) != 0; got != want {
+			t.Errorf("with its arrival at %d s, the checks say %t", came, got)
+		}
+	}
+}
+
+// It is sent at 20 s, and lies unread until 33 s. The farm can have no doubt of it before.
+func TestChecksAllowNoDoubtOfASampleThatIsStillUnread(t *testing.T) {
+	s := &sensor{kind: &catalog.Kind{Hz: 1}, gateway: &gateway{habit: habit{protocol: line, every: second}}}
+	s.readings = []*reading{{sensor: s, taken: 20 * second, stamp: 20 * second, sent: 20 * second, acked: 35 * second, firstCame: 33 * second}}
+	for saved, want := range map[sample.Time]bool{21: false, 32: false, 34: true} {
+		if got := s.unprovedBacklog(saved*second, saved*second) != 0; got != want {
+			t.Errorf("for a record of %d s, the checks say %t", saved, got)
+		}
 	}
 }

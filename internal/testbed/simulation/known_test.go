@@ -3,7 +3,13 @@
 package simulation
 
 import (
+	"fmt"
+	"strings"
 	"testing"
+
+	"github.com/windsnap/windsnap/api"
+	"github.com/windsnap/windsnap/internal/sample"
+	"github.com/windsnap/windsnap/internal/testbed/sim"
 )
 
 // These are expected to fail: see known/README.md.
@@ -32,4 +38,62 @@ func TestKnownAGatewayThatWaitsGetsAlertsFromALoneEdge(t *testing.T) {
 			r.Errorf("the alert was shown %.0f s after its sample", wait.Seconds())
 		}
 	})
+}
+
+// The rest have a quorum, so two edges are down when the alert is handed back.
+func TestKnownAPartedEdgesReturnClearsADeadOneOfAGap(t *testing.T) { partedBesideADeadEdge(t, 5, 3) }
+
+func TestKnownATwinsOldCopiesHideNoSilence(t *testing.T) {
+	play(t, silentTwin(secondFeed{holds: 35 * second}, 20*second), nil, nil)
+}
+
+// The first edge has the lane.
+func TestKnownATwinsCopiesHideNoSilenceAfterAFailover(t *testing.T) {
+	s := silentTwin(secondFeed{holds: 8 * second}, 15*second)
+	s.add(away(kill, 1, 41_000, 100_000))
+	play(t, s, nil, nil)
+}
+
+// The wind is high for four seconds, but for half a second whose samples come late. With milliseconds, the alert names those.
+func TestKnownAnAlertNamesTheOvertakenRestOfARoundedSecond(t *testing.T) {
+	playHandFedAt(t, 10, false, []string{"read wind speed | alert if above 30 for 3s"}, func(h *handFed) {
+		send := func(at, from, to, speed sample.Time) {
+			var lines []string
+			for n := from; n < to; n++ {
+				lines = append(lines, fmt.Sprintf(`{"time":%d,"value":%d.%02d%d}`, (h.origin/second+at)*1000, speed, at, n))
+			}
+			h.publish("windsnap/1/wind_speed", strings.Join(lines, "\n"), false)
+		}
+		for at := range sample.Time(50) {
+			switch h.sleepUntil((at + 1) * second); at {
+			case 41:
+				send(at, 0, 5, 37)
+			case 40, 42, 43:
+				send(at, 0, 10, 37)
+			default:
+				send(at, 0, 10, 7)
+			}
+		}
+		if alerts := h.list(h.groups[0]); len(alerts) != 1 {
+			h.Errorf("the alerts are %+v", alerts)
+		} else if alerts[0].Standing == api.Confirmed && len(alerts[0].Without) == 0 {
+			h.Errorf("it is confirmed, and names no missing input")
+		}
+	})
+}
+
+// The gateway reaches only the third edge, which loses its disk, and then none until 280 s. Another edge's network is slow until 226 s.
+func TestKnownAGapIsNotPutDownToEdgesThatHaveLongBeenBack(t *testing.T) {
+	s := small(rawLimit)
+	s.turbines, s.edges, s.hz = 1, 5, 2
+	s.gateways = []habit{{protocol: line, components: []string{"nacelle", "grid"}, every: 500 * milli}}
+	s.trip(rawLimit, 1, 1, 38*second)
+	s.befall(0, sim.Silence, 44*second, 4*minute, 0)
+	s.add(away(isolate, 3, 35_000, 45_000), away(wipe, 3, 44_900, 45_900))
+	s.add(fault{kind: slowNetwork, value: 2e4, at: 46 * second, length: 3 * minute, farm: 1, machine: 2})
+	play(t, s, func(r *run) {
+		for i, from := range []sample.Time{0, 0, 44 * second, 0, 0} {
+			r.at(from, func() { r.at(280*second, r.cut(gatewayAddr(1, 1, 1), r.groups[1].machines[i].addr())) })
+		}
+	}, nil)
 }

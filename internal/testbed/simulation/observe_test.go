@@ -54,6 +54,7 @@ type history struct {
 	revision                 int      // The highest that any machine has shown.
 	completeAt               api.Time // Its time when it was first shown complete.
 	partial, wasWithdrawn    bool
+	withdrawnAtFarm          sample.Time
 	vouched                  bool         // It was shown as confirmed, with no input that it was judged without.
 	confirmedWithout         [][]api.Skip // That input, for each time that it was shown as confirmed.
 }
@@ -109,6 +110,7 @@ func (f *feeds) see(on *machine, a api.Alert) {
 	note(&h.atHQ, atHQ)
 	note(&h.saved, atHQ && a.Revision > 0)
 	note(&h.clearedAtFarm, !atHQ && !a.Active)
+	note(&h.withdrawnAtFarm, !atHQ && a.Standing == api.Withdrawn)
 	if atHQ {
 		h.revivedAtHQ = h.revivedAtHQ || h.clearedAtHQ && a.Active
 		h.clearedAtHQ = !a.Active

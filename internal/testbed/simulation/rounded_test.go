@@ -35,3 +35,17 @@ func TestAnAlertInTheFlushAfterARoundedClocksStepBackIsPrompt(t *testing.T) {
 	s.trip(rawLimit, 1, 1, 31*second)
 	play(t, s, nil, oneAlertNear(31*second))
 }
+
+// silentTwin stops at 40 s. Its second leg goes on for as long as that lags.
+func silentTwin(other secondFeed, length sample.Time) *script {
+	s := loneTurbine(line, oldestFirst)
+	s.rules, other.every = []rule{silent}, s.gateways[0].every
+	s.gateways[0].becomeTwin(other)
+	s.befall(0, sim.Silence, 40*second, length, 0)
+	return s
+}
+
+// The lagging leg's copies are logged for the count. They are not late samples, and show no life.
+func TestALaggingLegOfRoundedTimesPredatesNothingAndDelaysNoSilence(t *testing.T) {
+	play(t, silentTwin(secondFeed{holds: 8 * second, rounds: true}, minute), nil, nil)
+}

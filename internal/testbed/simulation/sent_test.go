@@ -68,7 +68,7 @@ type reading struct {
 	// lastSent is of its latest copy. readOnWaking is when edges woke that were frozen with a copy unread.
 	lastSent     sample.Time
 	readOnWaking []sample.Time
-	// behindBirth is when it was first sent again behind a birth with a much later stamp. firstCame is when the farm's logs first had such a one.
+	// behindBirth is when it was first sent again behind a birth with a much later stamp. firstCame is when the farm's logs first had such a one, or one that mayHaveLainUnread.
 	behindBirth, firstCame sample.Time
 }
 

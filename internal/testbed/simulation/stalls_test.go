@@ -141,10 +141,14 @@ func TestARecordStaysPartialIfItsBacklogNeverEnds(t *testing.T) {
 }
 
 // The farm holds the backlog's pieces again when that goes on. No sample belongs in the pause, so none has yet to come.
-func TestAStalledBacklogsPauseStaysUndatedUntilItsEnd(t *testing.T) {
+func TestAStalledBacklogsPauseStaysUndatedUntilItsEnd(t *testing.T) { playUndatedPause(t) }
+
+// playUndatedPause wants one revision that says not_dated, and one that says what the backlog's end has shown.
+func playUndatedPause(t *testing.T, faults ...fault) {
 	const stall = 5 * minute
 	s := pausedBacklog(stall)
 	s.events = nil
+	s.add(faults...)
 	s.trip(rawLimit, 1, 1, 44*second)
 	play(t, s, outlast(stall), func(r *run) {
 		var reasons []string

@@ -40,6 +40,8 @@ type inventory struct {
 	// Saved has the checksums of the snapshots at headquarters, by alert. Unsent has
 	// those of the snapshots that only the farm's outboxes hold.
 	Saved, Unsent map[string]string
+	// Linked has those of linked snapshots and recordings, which no list of alerts shows.
+	Linked map[string]string
 	// Pending alerts have been shown, and are not in the farm's ledger.
 	Pending []string
 }
@@ -100,6 +102,7 @@ func reopen(t *testing.T, file string) {
 	// First each side by itself, so that neither can make up for what the other has lost.
 	start(hq)
 	r.compareSums(want.Saved)
+	r.compareSums(want.Linked)
 	if status := r.signIn(hq.machines[0], want.User); status != http.StatusOK {
 		r.Errorf("the user's password gets the status %d", status)
 	}
@@ -150,7 +153,7 @@ func (r *run) answer(m *machine, path string) (answer any) {
 	address, err := url.Parse(path)
 	r.check(err)
 	body, err := m.api.Get(r.ctx, address.Path, address.Query())
-	for waited := 0; err != nil && address.Path == "/trends" && waited < 60; waited++ { // A machine first compares those with its fellows'.
+	for waited := 0; err != nil && (address.Path == "/trends" || address.Path == "/events") && waited < 60; waited++ { // A machine first compares those with its fellows'.
 		time.Sleep(time.Second)
 		body, err = m.api.Get(r.ctx, address.Path, address.Query())
 	}
@@ -183,7 +186,7 @@ func (r *run) compareAnswers(m *machine, want *inventory) {
 }
 
 // unstored are the fields that are worked out for each answer, and may be reworded.
-var unstored = []string{"headline", "detail", "timing_reason", "coverage", "check"}
+var unstored = []string{"headline", "detail", "timing_reason", "coverage", "check", "link_up"}
 
 // statedLag finds the one stored fact that only the words of a timing's reason give.
 var statedLag = regexp.MustCompile(`came up to \S+`)

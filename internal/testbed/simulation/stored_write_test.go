@@ -15,9 +15,12 @@ import (
 	"time"
 
 	"github.com/windsnap/windsnap/api"
+	"github.com/windsnap/windsnap/client"
 	"github.com/windsnap/windsnap/internal/base/durable"
 	"github.com/windsnap/windsnap/internal/base/must"
+	"github.com/windsnap/windsnap/internal/base/signed"
 	"github.com/windsnap/windsnap/internal/sample"
+	"github.com/windsnap/windsnap/internal/snapshot/records"
 	"github.com/windsnap/windsnap/internal/testbed/sim"
 )
 
@@ -42,6 +45,8 @@ func keepFolders(t *testing.T, suffix string, fill func(t *testing.T, held *inve
 func TestWriteFolders(t *testing.T) { keepFolders(t, "", stopInAnOutage) }
 
 func TestWriteFoldersWithTrends(t *testing.T) { keepFolders(t, "-trends", stopWithTrends) }
+
+func TestWriteFoldersWithCases(t *testing.T) { keepFolders(t, "-cases", stopWithCases) }
 
 // stopInAnOutage leaves alerts that are saved, unsent and pending.
 func stopInAnOutage(t *testing.T, held *inventory, files map[string][]byte) {
@@ -127,6 +132,58 @@ func stopWithTrends(t *testing.T, held *inventory, files map[string][]byte) {
 		for name, answers := range held.Answers {
 			if rows := answers[trends].(map[string]any)["rows"].([]any); len(rows) != 6*4 {
 				r.Errorf("%s has %d rows of trends", name, len(rows))
+			}
+		}
+		held.Stopped = sample.Now()
+		r.copyFolders(files)
+	})
+}
+
+// stopWithCases leaves a slow fault with its linked snapshots, a case with a file, recordings, an event log, a gateway's record, a farm's settings and a package.
+func stopWithCases(t *testing.T, held *inventory, files map[string][]byte) {
+	s := storedFleet(warming)
+	s.turbines, s.hz, s.startsAt = 2, 2, 7*minute
+	s.trip(warming, 1, 1, 5*second)
+	s.giveCode(1, 1, 12*second, 28*second, 0, 62003)
+	play(t, s, func(r *run) {
+		r.at(0, func() { r.addRecording("read gearbox oil temp | record if above 95 | snapshot only power") })
+		newRollout(r).set(second, 1, `site = "https://farm.example.com"`)
+	}, func(r *run) {
+		hq := r.groups[0].api
+		done := func(_ any, err error) { r.check(err) }
+		r.doPeoplesWork(held)
+		periodEnd := r.origin - r.origin%tenMinutes + tenMinutes
+		r.sleepUntil(periodEnd - r.origin + 4*minute)
+
+		alert := r.list(r.groups[0])[0]
+		opened, err := hq.OpenCase(r.ctx, api.CaseRequest{Title: new("Hot oil"), WorkOrder: new("4711"), Add: []string{alert.ID}})
+		r.check(err)
+		done(hq.Attach(r.ctx, opened.ID, api.Attachment{Name: "oil.json", Data: []byte(`{"water_ppm": 310}`)}))
+		done(hq.AddToken(r.ctx, api.Token{Name: "kepware", Role: api.Gateway, Farm: 1}))
+		done(hq.ChangeGateway(r.ctx, api.GatewayRecord{Farm: 1, Name: "kepware", Quality: api.QualityOPCUA, Order: "oldest-first"}))
+		done(hq.SetBudget(r.ctx, api.Budget{DailyMB: 77}))
+		key, _, err := signed.NewKey()
+		r.check(err)
+		later := must.Get(signed.Pack(signed.Manifest{Release: "9.0.0", Processor: "linux/amd64", Formats: records.Release}, []byte("a program")))
+		later.Sign(key)
+		done(hq.AddPackage(r.ctx, later.Bytes()))
+		time.Sleep(10 * time.Second) // The farm gets the accounts.
+
+		events := fmt.Sprintf("/events?since=%s&until=%s", api.Time(r.origin), api.Time(r.origin+minute))
+		atHQ := []string{"/cases/" + opened.ID, "/cases/" + opened.ID + "/files/oil.json", "/farms/1/settings", "/upgrades", "/budget", "/alerts/" + alert.ID + "/course", events}
+		linked, err := hq.Alerts(r.ctx, client.AlertSearch{Linked: true})
+		r.check(err)
+		held.Linked = map[string]string{}
+		for _, a := range linked {
+			held.Linked[a.ID], atHQ = r.checksum(a.ID), append(atHQ, "/alerts/"+a.ID)
+		}
+		if logged := r.answer(r.groups[0].machines[0], events).(map[string]any)["events"].([]any); len(alert.Linked) < 2 || len(linked) < 3 || len(logged) < 2 {
+			r.Fatalf("the alert has the links %+v, the folders have %d linked snapshots, and the events are %v", alert.Linked, len(linked), logged)
+		}
+		r.takeStock(held, "/gateways")
+		for _, m := range r.groups[0].machines {
+			for _, path := range atHQ {
+				held.Answers[m.name][path] = r.answer(m, path)
 			}
 		}
 		held.Stopped = sample.Now()

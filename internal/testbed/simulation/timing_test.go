@@ -3,6 +3,7 @@ package simulation
 import (
 	"cmp"
 	"slices"
+	"testing"
 
 	"github.com/windsnap/windsnap/api"
 	"github.com/windsnap/windsnap/internal/sample"
@@ -162,9 +163,42 @@ func (a *audit) checkShownInTime(alert api.Alert, h *history) {
 	if !isSimple {
 		due = a.dueAfterFaults(rule, alert, due)
 	}
+	if back := a.strandedUntil(rule, alert); back != 0 {
+		due = max(due, min(back, a.forerunnerStoodUntil(rule, alert, due))+regrouping)
+	}
 	if h.atFarm == 0 && due < sample.Now() || h.atFarm > due {
 		a.fail("promise 7, late: %s was shown at its farm at %s, and was due by %s", a.describe(alert), a.when(h.atFarm), a.when(due))
 	}
+}
+
+// strandedUntil returns when an edge came back that may alone have had some of an alert's input, or zero.
+// That was sent while the edge was hidden but running, and its gateway forgot it with no acknowledgement.
+func (a *audit) strandedUntil(rule *oracle.Rule, alert api.Alert) (back sample.Time) {
+	at := sample.Time(alert.Time)
+	for _, s := range a.inputs(rule, alert.Key) {
+		for _, x := range s.in(sample.Span{From: at - max(rule.LookBack(), beat), To: at}) {
+			for _, f := range a.faults {
+				hidden := a.spanOfFault(f)
+				if x.acked == 0 && x.abandoned != 0 && x.kept() && f.farm == alert.Farm && f.hidesAnEdge() && !f.is(kill, powerOff) && f.length != never && hidden.Has(x.sent) {
+					back = max(back, hidden.To)
+				}
+			}
+		}
+	}
+	return back
+}
+
+// forerunnerStoodUntil returns when a farm withdrew the alert whose place another has taken, or zero if it had shown none by some time.
+// It had the input of both by then.
+func (a *audit) forerunnerStoodUntil(rule *oracle.Rule, alert api.Alert, shownBy sample.Time) (until sample.Time) {
+	for _, x := range a.listed {
+		h := a.feeds.alerts[x.ID]
+		isNear := distance(sample.Time(x.Time), sample.Time(alert.Time)) <= max(rule.LookBack(), beat)
+		if x.Standing == api.Withdrawn && x.Rule == alert.Rule && x.Farm == alert.Farm && x.Key == alert.Key && isNear && h != nil && h.atFarm != 0 && h.atFarm <= shownBy {
+			until = max(until, cmp.Or(h.withdrawnAtFarm, sample.Forever))
+		}
+	}
+	return until
 }
 
 // findingAnEdge is how long a farm may take a stopped source for one that is looking for another edge.
@@ -248,4 +282,56 @@ func (a *audit) reached(x *reading, troubled, connecting sample.Spans) sample.Ti
 		return max(x.sent, x.acked, x.abandoned)
 	}
 	return x.sent
+}
+
+// An edge is muted from 20 to 70 s, and the alert is of about 37 s. One of its samples is then said to have had another fate.
+func TestChecksWaitForAHiddenEdgeOnlyIfItAloneHadInput(t *testing.T) {
+	s := small(rolling)
+	s.turbines = 1
+	s.trip(rolling, 1, 1, 30*second)
+	s.add(away(mute, 3, 20_000, 70_000))
+	play(t, s, nil, func(r *run) {
+		r.sent.mu.Lock()
+		defer r.sent.mu.Unlock()
+		a, alert := r.newAudit(), r.alerts[0]
+		rule, at := a.ruleOn(1, rolling.text), sample.Time(alert.Time)
+		for _, c := range []struct {
+			before                  sample.Time
+			isAcked, isKept, counts bool
+		}{{second, false, true, true}, {second, true, true, false}, {second, false, false, false}, {14 * second, false, true, false}} {
+			x := a.inputs(rule, alert.Key)[0].in(sample.Span{From: at - c.before, To: at})[0]
+			was := *x
+			if x.shown = c.isKept; !c.isAcked {
+				x.acked, x.abandoned = 0, at
+			}
+			if back := a.strandedUntil(rule, alert); c.counts != (back == r.origin+70*second) {
+				r.Errorf("with %+v, the checks wait until %s", c, a.when(back))
+			}
+			*x = was
+		}
+
+		r.feeds.mu.Lock()
+		defer r.feeds.mu.Unlock()
+		x, forerunner, listed := a.inputs(rule, alert.Key)[0].in(sample.Span{From: at - second, To: at})[0], alert, r.listed
+		was := *x
+		defer func() { *x, r.listed, r.faults[0].kind = was, listed, mute; delete(r.feeds.alerts, forerunner.ID) }()
+		x.shown, x.acked, x.abandoned = true, 0, at
+		forerunner.ID, forerunner.Standing = "forerunner", api.Withdrawn
+		r.listed = append(slices.Clip(listed), forerunner)
+		for name, c := range map[string]struct {
+			kind             faultKind
+			shown, withdrawn sample.Time
+			isLate           bool
+		}{
+			"its forerunner stood until then": {mute, at, r.origin + 71*second, false},
+			"that was never shown":            {mute, 0, 0, true},
+			"that was withdrawn long before":  {mute, at, r.origin + 50*second, true},
+			"the edge was dead":               {kill, at, r.origin + 71*second, true},
+		} {
+			a.violations, r.faults[0].kind, r.feeds.alerts[forerunner.ID] = nil, c.kind, &history{atFarm: c.shown, withdrawnAtFarm: c.withdrawn}
+			if a.checkShownInTime(alert, &history{atFarm: r.origin + 71*second}); c.isLate != (len(a.violations) > 0) {
+				r.Errorf("it is shown at 71 s, and %s: %q", name, a.violations)
+			}
+		}
+	})
 }

@@ -57,21 +57,21 @@ func (l *sentLog) markBehindBirth(message []*reading) {
 	})
 }
 
-// readFirstComings asks an edge when the farm first had what was sent again behind a birth. The gateway can't know.
+// readFirstComings asks an edge when the farm first had what was sent again behind a birth, or may have lain unread for long. The gateway can't know.
 func (g *gateway) readFirstComings(edge *machine) {
 	query := log.Query{Turbine: g.turbine}
-	var resent []*reading
+	var asked []*reading
 	g.run.sent.mu.Lock()
 	for _, s := range slices.Concat(g.kinds...) {
 		for _, x := range s.readings {
-			if x.behindBirth != 0 && x.firstCame == 0 {
-				resent, query.Kinds = append(resent, x), query.Kinds.Or(sample.KindsOf(s.kind.ID))
+			if (x.behindBirth != 0 || x.mayHaveLainUnread()) && x.firstCame == 0 {
+				asked, query.Kinds = append(asked, x), query.Kinds.Or(sample.KindsOf(s.kind.ID))
 				query.Span = query.Span.Hull(instant(x.stamp)).Hull(instant(x.taken))
 			}
 		}
 	}
 	g.run.sent.mu.Unlock()
-	if len(resent) == 0 {
+	if len(asked) == 0 {
 		return
 	}
 	type stamped struct {
@@ -92,7 +92,7 @@ func (g *gateway) readFirstComings(edge *machine) {
 			}
 		}
 	}
-	g.run.sent.note(resent, func(x *reading) { x.firstCame = first[stamped{x.sensor.kind.ID, x.sensor.Sensor, x.stamp}] })
+	g.run.sent.note(asked, func(x *reading) { x.firstCame = first[stamped{x.sensor.kind.ID, x.sensor.Sensor, x.stamp}] })
 }
 
 // isPrompt reports whether it was acknowledged with its own flush.

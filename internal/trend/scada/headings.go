@@ -1,6 +1,7 @@
 package scada
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"maps"
@@ -108,6 +109,7 @@ func (f *File) readHeadings() error {
 	for _, i := range unread {
 		if heading := f.table.Label(i); heading != "" && !heeded[i] && (f.sensor == absent || !ofExports.MatchString(heading)) {
 			f.LeftOut = append(f.LeftOut, strings.TrimSpace(heading+" "+f.figures[i]))
+			f.unnamed = append(f.unnamed, i)
 		}
 	}
 	for _, s := range f.sensors {
@@ -119,6 +121,27 @@ func (f *File) readHeadings() error {
 		return fmt.Errorf("no heading is the name or tag of a sensor: it has %s. Add those to the catalogue as tags, or use --column", catalog.SomeOf(f.LeftOut))
 	}
 	return nil
+}
+
+// unknownNames returns the keys of Options.Columns that would bring in the columns of LeftOut. The figures of one thing share a key.
+func (f *File) unknownNames() (names []string) {
+	stems, columns := map[int]string{}, map[string]int{}
+	for _, i := range f.unnamed {
+		after, _ := cutStat(statAfter, f.table.Columns[i].Name)
+		before, _ := cutStat(statBefore, f.table.Columns[i].Name)
+		stems[i] = cmp.Or(after, before, f.table.Columns[i].Name)
+		columns[stems[i]]++
+	}
+	for _, i := range f.unnamed {
+		name := f.table.Columns[i].Heading
+		if columns[stems[i]] > 1 {
+			name = stems[i]
+		}
+		if name != "" && !slices.Contains(names, name) {
+			names = append(names, name)
+		}
+	}
+	return names
 }
 
 // findQualities gives each sensor its columns of qualities, and returns those. In a long file, all are about the line's value.
@@ -216,8 +239,27 @@ func (f *File) single(name string) (sensors []catalog.Sensor) {
 	return sensors
 }
 
+func (f *File) kindsOf(name string) (kinds []*catalog.Kind) {
+	for _, s := range f.single(name) {
+		kinds = append(kinds, &f.cat.Kinds[s.Kind])
+	}
+	return kinds
+}
+
+// figureGiven reads a value of Options.Columns such as "power max". The stat is absent for any other.
+func figureGiven(names *catalog.Names, given string) (sensor string, stat int) {
+	if sensor, stat = cutStat(statAfter, given); stat == absent || len(names.Find(given)) > 0 || len(names.Find(sensor)) == 0 {
+		return "", absent
+	}
+	return sensor, stat
+}
+
 // sensorOf reads a heading with no unit. One that is a sensor's name as it stands is that one's mean, whatever it ends in.
 func (f *File) sensorOf(heading string) (name string, stat int, kinds []*catalog.Kind) {
+	if name, stat = figureGiven(f.names, f.options.Columns[heading]); stat != absent {
+		f.Renamed[heading] = true
+		return name, stat, f.kindsOf(name)
+	}
 	for _, pattern := range []*regexp.Regexp{nil, statAfter, statBefore} {
 		if name, stat = heading, mean; pattern != nil {
 			name, stat = cutStat(pattern, heading)
@@ -225,10 +267,7 @@ func (f *File) sensorOf(heading string) (name string, stat int, kinds []*catalog
 		if stat != absent && f.rename(name) == "" {
 			break
 		}
-		for _, s := range f.single(f.rename(name)) {
-			kinds = append(kinds, &f.cat.Kinds[s.Kind])
-		}
-		if kinds != nil {
+		if kinds = f.kindsOf(f.rename(name)); kinds != nil {
 			return f.rename(name), stat, kinds
 		}
 	}

@@ -7,6 +7,7 @@ import (
 	"slices"
 	"strings"
 
+	"github.com/windsnap/windsnap/api"
 	"github.com/windsnap/windsnap/internal/base/csvfile"
 )
 
@@ -78,10 +79,20 @@ func (f *File) figureOf(column, byHeading int) int {
 	return absent
 }
 
-// Notes says what was passed over, besides the columns in LeftOut and the values that the File counts.
+// Notes says what was passed over, besides the columns in LeftOut.
 func (f *File) Notes() (notes []string) {
 	for _, r := range f.unread {
 		notes = append(notes, fmt.Sprintf("Line %d, below the headings, was not read. A column counts as a mean unless its heading, or a row beside that, says min, max or std.", r.Line))
 	}
-	return append(notes, f.table.QualityNotes()...)
+	notes = append(notes, f.table.QualityNotes()...)
+	if f.Impossible > 0 {
+		notes = append(notes, fmt.Sprintf("%s left out, for being impossible. The first is in %v.", api.Count(f.Impossible, "value"), f.FirstImpossible))
+	}
+	if f.Repeated > 0 {
+		notes = append(notes, api.Count(f.Repeated, "value")+" left out, for repeating an earlier line.")
+	}
+	if f.Odd.Count > 0 {
+		notes = append(notes, fmt.Sprintf("%s left out, wholly or in part. The file has %s.", api.Count(f.Odd.Count, "odd line"), api.Count(f.Odd.lines, "line")))
+	}
+	return notes
 }

@@ -3,6 +3,7 @@
 package scada
 
 import (
+	"cmp"
 	"errors"
 	"io"
 	"math"
@@ -24,10 +25,13 @@ type Options struct {
 	Turbine string
 	// StampedAtEnd says that a row's time is the end of its ten minutes.
 	StampedAtEnd bool
-	// Columns gives sensors' names to those that the file uses. An empty one leaves its columns out.
+	// Columns gives sensors' names to those that the file uses, perhaps with a word such as "max". An empty one leaves its columns out.
 	Columns map[string]string
 	// Seen, if set, is shared by files that must not contradict each other.
 	Seen Seen
+	// Now, if set, is when the file is imported. Its times must be over by then, and within KeptDays if those are set.
+	Now      sample.Time
+	KeptDays int
 	// Unchecked lets bad, impossible and contradicting values pass, for taking an import away.
 	Unchecked bool
 }
@@ -44,10 +48,13 @@ type File struct {
 	// Impossible and Repeated count the values that Each has passed over.
 	Impossible, Repeated int
 	FirstImpossible      error
+	// Odd has the lines that Each has left out, or left a value out of, for a fault of their own.
+	Odd OddLines
 
 	layout
 	figures   []string // What a row beside the header says that each column has, such as "Max".
 	unread    []csvfile.HeadRow
+	unnamed   []int // The columns of LeftOut.
 	options   Options
 	table     *csvfile.Reader
 	clock     *csvfile.Clock
@@ -76,28 +83,43 @@ func Open(in io.Reader, cat *catalog.Catalog, o Options) (*File, error) {
 }
 
 // Each gives visit every usable value once, in the file's order, both as the API takes it and as that will be stored.
+// If a later line contradicts one, neither stands: visit gets it again, as a row with no mean.
 func (f *File) Each(visit func(api.TrendRow, trend.Value) error) error {
 	periods := times{}
-	for f.table.Next() {
-		place, err := f.place()
-		if err != nil {
+	for f.table.Next() || f.table.Err() != nil {
+		err := f.table.Err()
+		if f.table.Resume(); err == nil {
+			err = f.line(periods, visit)
+		}
+		if err := f.Odd.endLine(err); err != nil {
 			return err
 		}
-		periods[trend.PeriodOf(sample.Time(place.Time))] = true
-		for i := range f.sensors {
-			row, value, err := f.value(place, &f.sensors[i])
-			if err == nil && row.Mean != nil {
-				err = visit(row, value)
-			}
-			if err != nil {
+	}
+	if err := f.Odd.check(); err != nil || f.options.Unchecked {
+		return err
+	}
+	return periods.check(f.sensor != absent && f.column(named("imported")) != absent)
+}
+
+// line visits the current line's sound values. It returns the first odd fault, unless there is a worse one.
+func (f *File) line(periods times, visit func(api.TrendRow, trend.Value) error) (odd error) {
+	place, err := f.place()
+	if err != nil {
+		return err
+	}
+	periods[trend.PeriodOf(sample.Time(place.Time))] = true
+	for i := range f.sensors {
+		row, value, err := f.value(place, &f.sensors[i])
+		if err != nil && !isOdd(err) {
+			return err
+		}
+		if odd = cmp.Or(odd, err); row.Sensor != "" {
+			if err := visit(row, value); err != nil {
 				return err
 			}
 		}
 	}
-	if err := f.table.Err(); err != nil || f.options.Unchecked {
-		return err
-	}
-	return periods.check(f.sensor != absent && f.column(named("imported")) != absent)
+	return odd
 }
 
 // place reads the time, farm and turbine of the current line.
@@ -119,33 +141,62 @@ func (f *File) place() (row api.TrendRow, err error) {
 	case !f.clock.Absolute:
 		return row, errors.New("the file's times have no dates")
 	case max(exact-at, at-exact) > stampSlack:
-		return row, f.table.Errorf(f.clock.Columns[0], "that is not a multiple of ten minutes, and trends are ten-minute values")
+		return row, f.table.Oddf(f.clock.Columns[0], "%.40q is not a multiple of ten minutes, and trends are ten-minute values", f.stamp())
 	case f.options.StampedAtEnd:
 		at -= trend.Step
 	}
 	row.Time, row.Farm = api.Time(at), f.options.Farm
+	if err := f.checkAge(at); err != nil {
+		return row, err
+	}
 	if f.farm != absent {
 		if row.Farm, err = strconv.Atoi(f.table.Text(f.farm)); err != nil || f.options.Farm != 0 && row.Farm != f.options.Farm {
-			return row, f.table.Errorf(f.farm, "that is not the farm's number")
+			return row, f.table.Oddf(f.farm, "that is not the farm's number")
 		}
 	}
 	if row.Farm == 0 {
 		farms := f.names.FarmsWith(name)
-		if len(farms) != 1 {
+		if len(farms) == 0 {
+			return row, f.table.Oddf(absent, "no farm has a turbine named %.40q: say which farm the file is of, with --farm", name)
+		} else if len(farms) > 1 {
 			return row, errors.New("say which farm the file is of, with --farm")
 		}
 		row.Farm = farms[0]
 	}
 	turbine := f.names.Typed(row.Farm, name)
 	if turbine == nil {
-		return row, &csvfile.Error{Line: f.table.Line(), Reason: "farm " + strconv.Itoa(row.Farm) + " has no turbine " + strconv.Quote(name)}
+		return row, f.table.Oddf(absent, "farm %d has no turbine %.40q", row.Farm, name)
 	}
 	row.Turbine = turbine.ID
 	return row, nil
 }
 
-// value reads one sensor of the current line. The row has no mean if the line has none that can be used.
-func (f *File) value(row api.TrendRow, s *sensor) (_ api.TrendRow, v trend.Value, err error) {
+// stamp is the current line's time as it is written.
+func (f *File) stamp() string {
+	text := f.table.Text(f.clock.Columns[0])
+	if len(f.clock.Columns) > 1 {
+		text += " " + f.table.Text(f.clock.Columns[1])
+	}
+	return text
+}
+
+// checkAge takes a time that is up to a day ahead for a sign of the wrong zone, which would move every line.
+func (f *File) checkAge(at sample.Time) error {
+	o, column := &f.options, f.clock.Columns[0]
+	switch ahead := trend.PeriodOf(at) - trend.PeriodOf(o.Now); {
+	case o.Now == 0:
+	case ahead > trend.Day:
+		return f.table.Oddf(column, "%.40q is in the future", f.stamp())
+	case ahead >= 0:
+		return f.table.Errorf(column, "%.40q has ten minutes which are not over: check --zone and --stamps", f.stamp())
+	case o.KeptDays > 0 && -ahead > trend.Period(o.KeptDays)*trend.Day:
+		return f.table.Oddf(column, `%.40q is too old, since trends are kept for %d days: lengthen that with "windsnap trends keep"`, f.stamp(), o.KeptDays)
+	}
+	return nil
+}
+
+// value reads one sensor of the current line. The row has no sensor if there is nothing to visit.
+func (f *File) value(row api.TrendRow, s *sensor) (none api.TrendRow, v trend.Value, err error) {
 	for stat, into := range [...]**float32{mean: &row.Mean, lowest: &row.Min, highest: &row.Max, deviation: &row.Deviation} {
 		if s.columns[stat] == absent {
 			continue
@@ -153,44 +204,49 @@ func (f *File) value(row api.TrendRow, s *sensor) (_ api.TrendRow, v trend.Value
 		number, err := f.table.Number(s.columns[stat])
 		if err != nil {
 			if isGood, unknown := f.table.IsGood(s.qualities); !isGood && unknown == nil { // A historian writes why in its place.
-				return api.TrendRow{}, v, nil
+				return none, v, nil
 			}
-			return row, v, err
+			return none, v, err
 		}
 		if math.Abs(number) <= math.MaxFloat32 {
 			*into = new(float32(number))
 		}
 	}
 	if row.Sensor = s.name; row.Mean == nil {
-		return row, v, nil
+		return none, v, nil
 	}
 	if f.sensor != absent {
 		row.Sensor = f.rename(f.table.Text(f.sensor))
 	}
 	if row.Sensor == "" {
-		return api.TrendRow{}, v, nil
+		return none, v, nil
 	}
 	if v, err = f.importer.Value(&row); err != nil {
-		return row, v, f.table.Errorf(s.columns[mean], "%q of turbine %d: %s", row.Sensor, row.Turbine, err)
+		return none, v, f.table.Oddf(s.columns[mean], "%.80q of turbine %d: %s", row.Sensor, row.Turbine, err)
 	}
 	kind := &f.cat.Kinds[v.Group.Kind]
 	if err := f.checkUnits(s, row.Sensor, kind); err != nil {
-		return row, v, err
+		return none, v, err
 	}
 	if isUsable, err := f.isUsable(s, &row, kind); !isUsable {
-		return api.TrendRow{}, v, err
+		return none, v, err
 	}
-	if isRepeat, differs := f.options.Seen.add(row.Farm, v); differs && !f.options.Unchecked {
-		advice := "keep one of them"
-		if f.lineClock.MayComeTwice() {
-			advice += " or, if the clocks went back that night, give the file's time zone, such as --zone Europe/Berlin, and don't sort the rows"
-		}
-		return row, v, f.table.Errorf(s.columns[mean], "%q of turbine %d has another value for these ten minutes in an earlier line or file: %s", row.Sensor, row.Turbine, advice)
-	} else if isRepeat {
+	const twice = "%q of turbine %d has another value for these ten minutes in an earlier line or file: keep one of them"
+	switch news := f.options.Seen.add(row.Farm, v, !f.options.Unchecked); {
+	case news == first:
+		return row, v, nil
+	case news == repeat:
 		f.Repeated++
-		return api.TrendRow{}, v, nil
+		return none, v, nil
+	case news == dropped:
+		return none, v, nil
+	case f.lineClock.MayComeTwice():
+		return none, v, f.table.Errorf(s.columns[mean], twice+" or, if the clocks went back that night, give the file's time zone, such as --zone Europe/Berlin, and don't sort the rows", row.Sensor, row.Turbine)
+	case news == contradiction:
+		row.Mean = nil
+		return row, v, f.table.Oddf(s.columns[mean], twice, row.Sensor, row.Turbine)
 	}
-	return row, v, nil
+	return none, v, f.table.Oddf(s.columns[mean], twice, row.Sensor, row.Turbine)
 }
 
 // checkUnits is for a long file, whose headings' units can be checked only once a line names the sensor.

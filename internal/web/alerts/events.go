@@ -24,6 +24,8 @@ const (
 	batchSize = 256
 	// fewEvents go out without waiting for a turn on a processor.
 	fewEvents = 16
+	// askStarterEvery is for a machine that gives up waiting, which makes no event.
+	askStarterEvery = 25 * time.Millisecond
 )
 
 // listener is one connection to the feed.
@@ -136,6 +138,11 @@ func (l *listener) read() ([]*model.Event, <-chan struct{}, error) {
 // half way has them all again.
 func (l *listener) restate() error {
 	defer func() { l.buffer = nil }()
+	if starter, ok := l.Backend.(model.Starter); ok && starter.IsStarting() {
+		if err := l.sendWhileStarting(starter); err != nil {
+			return err
+		}
+	}
 	q := l.query
 	q.Limit = maxPage
 	// A slice may be older than what the listener has had of these.
@@ -157,6 +164,32 @@ func (l *listener) restate() error {
 			return err
 		}
 	}
+	return nil
+}
+
+// sendWhileStarting sends new alerts' events until the others can be restated. The restatement has what it passes over.
+func (l *listener) sendWhileStarting(starter model.Starter) error {
+	for starter.IsStarting() {
+		events, wake, err := l.read()
+		if err != nil {
+			break
+		}
+		if events = slices.DeleteFunc(events, func(e *model.Event) bool { return !starter.IsNew(&e.Alert) }); len(events) > 0 {
+			if err := l.send("", events); err != nil {
+				return err
+			}
+		}
+		if wake == nil {
+			continue
+		}
+		select {
+		case <-l.Context().Done():
+			return l.Context().Err()
+		case <-wake:
+		case <-time.After(askStarterEvery):
+		}
+	}
+	l.next, _ = l.Backend.Feed().Seek("") // Catching up breaks the feed.
 	return nil
 }
 

@@ -118,7 +118,7 @@ func (s *Server) gather(c *serve.Call, k *model.Case, job *export.CaseJob, cat *
 		q := store.Query{Farm: k.Farm, Turbines: []int{id}, From: from, To: trend.PeriodOf(span.To) + 1, Step: 1}
 		job.Turbines = append(job.Turbines, export.CaseTurbine{
 			ID: id, Name: turbine.Name,
-			Trends: func(visit func(rows []api.TrendRow, isRead bool) error) error {
+			Trends: func(visit func(kind *catalog.Kind, rows []api.TrendRow, isRead bool) error) error {
 				return s.trendsOf(c, cat, q, subjects[id], visit)
 			},
 			Watching: func() (all []export.Watching, err error) {
@@ -178,7 +178,7 @@ func (s *Server) subjectsOf(members []model.Alert) map[int]*subject {
 }
 
 // trendsOf visits a turbine's, a kind at a time.
-func (s *Server) trendsOf(c *serve.Call, cat *catalog.Catalog, q store.Query, of *subject, visit func(rows []api.TrendRow, isRead bool) error) error {
+func (s *Server) trendsOf(c *serve.Call, cat *catalog.Catalog, q store.Query, of *subject, visit func(kind *catalog.Kind, rows []api.TrendRow, isRead bool) error) error {
 	kinds, sensors := slices.Clone(of.read), 0
 	addOnce(&kinds, of.saved...)
 	for i, kind := range kinds {
@@ -189,7 +189,7 @@ func (s *Server) trendsOf(c *serve.Call, cat *catalog.Catalog, q store.Query, of
 		q.Kind = kind
 		rows, err := trends.Server{Core: s.Core}.OfKind(c, cat, q)
 		if err == nil {
-			err = visit(rows, i < len(of.read))
+			err = visit(&cat.Kinds[kind], rows, i < len(of.read))
 		}
 		if err != nil {
 			return err

@@ -2,6 +2,7 @@ package cases
 
 import (
 	"cmp"
+	"errors"
 	"slices"
 	"strings"
 
@@ -26,6 +27,9 @@ type witness struct {
 	status   records.RuleStatus
 	// shares has, for each kind and period, the part of its samples that each sensor had. A period with none is left out.
 	shares map[sample.KindID]map[trend.Period][]float64
+	// arrived has the cells of which headquarters has a row of any turbine. A cell crosses the link whole, and
+	// the newest go first, so only those show that this turbine had no sample.
+	arrived map[trend.Cell]bool
 	// measured is from the first to the last period with any. Beyond it, trends may have been deleted, or not have come.
 	measured sample.Span
 }
@@ -47,7 +51,7 @@ func (s *Server) watching(c *serve.Call, cat *catalog.Catalog, q store.Query, ru
 	if err != nil {
 		return nil, err
 	}
-	w, id := witness{shares: map[sample.KindID]map[trend.Period][]float64{}}, q.Turbines[0]
+	w, id := witness{shares: map[sample.KindID]map[trend.Period][]float64{}, arrived: map[trend.Cell]bool{}}, q.Turbines[0]
 	for _, status := range fleet.Farm(q.Farm).Rules {
 		if status.Rule == rule {
 			w.status = status
@@ -70,7 +74,34 @@ func (s *Server) watching(c *serve.Call, cat *catalog.Catalog, q store.Query, ru
 		}
 		w.versions = append(w.versions, v)
 	}
+	if err := s.findArrived(c, &w, cat, q.Farm); err != nil {
+		return nil, err
+	}
 	return w.spans(rule, span), nil
+}
+
+// findArrived looks at the other turbines' rows, wherever this one has no sample between some that it has.
+func (s *Server) findArrived(c *serve.Call, w *witness, cat *catalog.Catalog, farm int) error {
+	found := errors.New("found")
+	for kind, shares := range w.shares {
+		for p := trend.PeriodOf(w.measured.From); p.Start() < w.measured.To; p++ {
+			err := found
+			if shares[p] == nil {
+				err = store.Follow(c.Context(), s.Backend.ReadTrends, cat, store.Query{Farm: farm, Kind: kind, From: p, To: p + 1, Step: 1}, func(row *trend.Row) error {
+					if slices.ContainsFunc(row.Stats, func(stat trend.Stat) bool { return stat.Imported }) {
+						return nil
+					}
+					return found
+				})
+			}
+			if errors.Is(err, found) {
+				w.arrived[trend.Cell{Period: p, Kind: kind}] = true
+			} else if err != nil {
+				return err
+			}
+		}
+	}
+	return nil
 }
 
 func inputsOf(p *plan.Plan, cat *catalog.Catalog, turbine *catalog.Turbine) (inputs [][]plan.Sensors) {
@@ -175,8 +206,12 @@ func (w *witness) at(v *version, t sample.Time) (state, reason string) {
 
 // bySamples judges a period in which a version was in force.
 func (w *witness) bySamples(v *version, period trend.Period) (state, reason string) {
-	p, isWhole := &v.Rule.Plan, true
+	p, isWhole, isKnown := &v.Rule.Plan, true, true
 	for _, input := range v.inputs {
+		if slices.ContainsFunc(input, func(s plan.Sensors) bool { return !w.arrived[trend.Cell{Period: period, Kind: s.Kind}] }) {
+			isKnown = false
+			continue
+		}
 		least, most := w.extremes(input, period)
 		if most == 0 && p.LongestSilence() > 0 {
 			return export.Partly, "the trends have no good sample of an input, so at most silence could be tested"
@@ -185,7 +220,9 @@ func (w *witness) bySamples(v *version, period trend.Period) (state, reason stri
 		}
 		isWhole = isWhole && least >= wholeShare
 	}
-	if !isWhole {
+	if !isKnown {
+		return export.NotKnown, "headquarters has no turbine's trends of an input: none was heard, or those have not arrived"
+	} else if !isWhole {
 		return export.Partly, "some of its sensors' samples were missing or bad"
 	}
 	var provided []string

@@ -9,6 +9,14 @@ type Follower interface {
 	Current(ctx context.Context) error
 }
 
+// Starter is a Backend whose alerts can't be read until it has caught up after a start.
+type Starter interface {
+	// IsStarting reports whether reading them would wait.
+	IsStarting() bool
+	// IsNew reports whether an alert's events may be sent meanwhile, since this machine can't have shown it in a later state.
+	IsNew(a *Alert) bool
+}
+
 type admissionKey struct{}
 
 // WithAdmission returns a context in which Readmit calls check.

@@ -72,6 +72,9 @@ func (s *Server) planChanges(c *serve.Call, req *api.ApplyRequest, live lang.Liv
 			return out, serve.BadRequest("%s: %s already has that name", source, first)
 		}
 		sources[name] = source
+		if inForce[name] == nil && want.NewName != "" {
+			return out, serve.Conflict("%s: no rule of that name is in force, so none can be renamed", source)
+		}
 		rule, err := s.nextVersion(config, inForce[name], want, live, req.Confirm)
 		if refusal, ok := errors.AsType[*api.Error](err); ok {
 			refusal.Message = source + ": " + refusal.Message
@@ -87,7 +90,7 @@ func (s *Server) planChanges(c *serve.Call, req *api.ApplyRequest, live lang.Liv
 			addChange(e, c, model.RuleAdded, *rule)
 		default:
 			// Two names that follow their texts may come out alike.
-			if slices.ContainsFunc(e.Rules, func(other model.RuleChange) bool { return other.Rule.Name == rule.Name }) {
+			if slices.ContainsFunc(e.Rules, func(other model.RuleChange) bool { return catalog.Fold(other.Rule.Name) == catalog.Fold(rule.Name) }) {
 				rule.Name = fmt.Sprintf("%s (%d)", rule.Name, rule.ID)
 			}
 			sources[catalog.Fold(rule.Name)] = source
@@ -117,7 +120,7 @@ func (s *Server) nextVersion(config *records.Config, old *records.Rule, want api
 	}
 	old = cmp.Or(old, &records.Rule{})
 	rule := *old
-	if rule.Name, rule.Trial = strings.TrimSpace(want.Name), want.Trial; rule.Name == "" {
+	if rule.Name, rule.Trial = strings.TrimSpace(cmp.Or(want.NewName, want.Name)), want.Trial; rule.Name == "" {
 		return nil, serve.BadRequest(`the rule needs a name, by which a later change can find it: in a file, put a line such as name "Hot gearbox" above it`)
 	}
 	isSameText := old.ID != 0 && (want.Text == old.Text || want.Text == lang.AsInFile(old.Text))
@@ -125,7 +128,7 @@ func (s *Server) nextVersion(config *records.Config, old *records.Rule, want api
 		rule.Text, rule.Test = want.Text, false
 	}
 	check, err := compile(&rule, s.Names.Of(config.Catalog), live, confirmed || isSameText)
-	if err := cmp.Or(err, checkName(&records.Config{}, &rule)); err != nil {
+	if err := cmp.Or(err, checkName(config, &rule)); err != nil {
 		return nil, err
 	}
 	if isSameText && rule.Name == old.Name && rule.Trial == old.Trial && old.RunsAs(&rule.Plan, config.Catalog) {

@@ -24,14 +24,19 @@ func (s *Server) WithLimit(c *serve.Call) (any, error) {
 	if len(req.Texts) > maxRules {
 		return nil, serve.BadRequest("give up to %d texts", maxRules)
 	}
+	if req.Names == nil {
+		req.Names = make([]string, len(req.Texts))
+	} else if len(req.Names) != len(req.Texts) {
+		return nil, serve.BadRequest("give a name for each text, or none")
+	}
 	out, names := make([]api.NewLimit, len(req.Texts)), s.Names.Of(config.Catalog)
 	for i, text := range req.Texts {
 		err := s.Compute(c, func() error {
-			rule, err := names.WithLimit(text, req.From, req.To)
+			rule, err := names.WithLimit(req.Names[i], text, req.From, req.To)
 			if err != nil {
 				return serve.BadRequest("%s", err)
 			}
-			out[i] = api.NewLimit{Text: rule.Text, Unit: strings.Join(rule.Units, ", "), Sorts: rule.Sorts}
+			out[i] = api.NewLimit{Text: rule.Text, Name: rule.Name, Unit: strings.Join(rule.Units, ", "), Sorts: rule.Sorts}
 			return nil
 		})
 		if err != nil {

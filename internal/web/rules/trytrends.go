@@ -43,7 +43,11 @@ func (s *Server) tryOnTrends(ctx context.Context, config *records.Config, req ap
 		req.FromFarm, req.Through = farms[1], api.Time(job.To.Start())
 		out.Next = &req
 	}
-	out.Farm = job.Farm
+	read, first := p.Read[0], 0
+	if read.Only != nil {
+		first = read.Only[0]
+	}
+	out.Farm, out.Sensor = job.Farm, config.Catalog.Kinds[read.Kind].SensorName(first)
 	out.Places, out.Caveats, err = tryFarm(job, p)
 	return out, err
 }

@@ -2,6 +2,8 @@ package samples
 
 import (
 	"cmp"
+	"math"
+	"sort"
 
 	"github.com/windsnap/windsnap/api"
 	"github.com/windsnap/windsnap/internal/rule/stage"
@@ -32,11 +34,12 @@ func (s *Server) Median(c *serve.Call) (any, error) {
 	return m.series(), nil
 }
 
-// median has the values that some streams are known to have at the end of each bucket.
+// median has the values that some streams are known to have at the end of each bucket, and at the alert.
 type median struct {
 	view
-	first  stream
-	values [][]float64
+	first   stream
+	values  [][]float64
+	atAlert []float64
 }
 
 func (m *median) end(bucket int) sample.Time {
@@ -44,38 +47,47 @@ func (m *median) end(bucket int) sample.Time {
 }
 
 func (m *median) add(read stream) {
-	next := 0
+	m.atAlert = read.appendKnown(m.atAlert, m.origin)
 	for i := range m.values {
-		at := m.end(i)
-		for next < len(read.points) && read.points[next].Time <= at {
-			next++
-		}
-		if next == 0 || next == len(read.points) && !read.isHeld && read.points[next-1].Time < at {
-			continue
-		}
-		last := read.points[next-1]
-		if last.IsGood() && !read.gaps.Meets(sample.Span{From: last.Time, To: at}) {
-			m.values[i] = append(m.values[i], last.Value)
-		}
+		m.values[i] = read.appendKnown(m.values[i], m.end(i))
 	}
+}
+
+// appendKnown adds the good value that a stream has at some time, if any.
+func (read *stream) appendKnown(values []float64, at sample.Time) []float64 {
+	next := sort.Search(len(read.points), func(i int) bool { return read.points[i].Time > at })
+	if next == 0 || next == len(read.points) && !read.isHeld && read.points[next-1].Time < at {
+		return values
+	}
+	if last := read.points[next-1]; last.IsGood() && !read.gaps.Meets(sample.Span{From: last.Time, To: at}) {
+		return append(values, last.Value)
+	}
+	return values
 }
 
 func (m *median) series() api.Series {
 	var points []sample.Point
 	var gaps sample.Spans
 	for i, values := range m.values {
-		if n := len(values); n == 0 {
+		if len(values) == 0 {
 			gaps = gaps.Add(sample.Span{From: m.end(i - 1), To: m.end(i)})
 		} else {
-			stage.Sort(values, m.first.scale != trend.Line)
-			low, high := values[(n-1)/2], values[n/2]
-			if m.first.isCode {
-				high = low
-			}
-			points = append(points, sample.Point{Time: m.end(i), Value: m.first.scale.Wrap(low/2 + high/2)})
+			points = append(points, sample.Point{Time: m.end(i), Value: m.middleOf(values)})
 		}
 	}
 	out := m.thin(points, gaps)
-	out.Stream = streamOf(m.first.id)
+	out.Stream, out.AtAlert = streamOf(m.first.id), api.Float(m.middleOf(m.atAlert))
 	return out
+}
+
+func (m *median) middleOf(values []float64) float64 {
+	if len(values) == 0 {
+		return math.NaN()
+	}
+	stage.Sort(values, m.first.scale != trend.Line)
+	low, high := values[(len(values)-1)/2], values[len(values)/2]
+	if m.first.isCode {
+		high = low
+	}
+	return m.first.scale.Wrap(low/2 + high/2)
 }

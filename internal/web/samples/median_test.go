@@ -41,3 +41,14 @@ func TestADirectionCrossesNorthWithNoJump(t *testing.T) {
 		t.Errorf("got %v", points)
 	}
 }
+
+func TestTheMedianAtTheAlertIsOfTheValuesThen(t *testing.T) {
+	const s = sample.Second
+	m := median{view: view{origin: 3 * s, span: sample.Span{To: 4 * s}, buckets: 2}, values: make([][]float64, 2)}
+	for _, v := range []float64{10, 20, 90} {
+		m.add(stream{points: []sample.Point{{Time: 2 * s, Value: 1}, {Time: 3 * s, Value: v}, {Time: 4 * s, Value: 2}}})
+	}
+	if got := m.series().AtAlert; got != 20 {
+		t.Errorf("got %v, want 20", got)
+	}
+}

@@ -23,7 +23,7 @@ type queues struct {
 	// and Decoded for each that long downloads and exports have set aside.
 	unsent, Decoded *semaphore.Weighted
 
-	Hashing, Editing, Asking, Importing, Listing, Downloading, Exporting, Listening gate
+	Hashing, Editing, Asking, Importing, Uploading, Listing, Downloading, Exporting, Listening gate
 }
 
 const (
@@ -44,6 +44,7 @@ func newQueues() queues {
 		Editing:     newGate("changes", fair.Limits{Size: 1, Waiting: 1024}),
 		Asking:      newGate("requests for snapshots", fair.Limits{Size: 1, Waiting: 256}),
 		Importing:   newGate("changes of the catalogue", fair.Limits{Size: 1, Waiting: 4}),
+		Uploading:   newGate("imports of trends", fair.Limits{Size: 1, Waiting: 4}),
 		Listing:     newGate("searches", fair.Limits{Size: 768, Spare: 256, Waiting: 1024}),
 		Downloading: newGate("downloads", fair.Limits{Size: 24, Spare: 8, Waiting: 1024}),
 		Exporting:   newGate("exports", fair.Limits{Size: 3, Spare: 2, Waiting: 256}),

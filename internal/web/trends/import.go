@@ -1,6 +1,7 @@
 package trends
 
 import (
+	"context"
 	"errors"
 	"fmt"
 	"maps"
@@ -29,15 +30,18 @@ func (s Server) Import(c *serve.Call) (any, error) {
 	if err != nil {
 		return nil, err
 	}
-	farms, err := s.valuesOf(config.Catalog, req.Rows)
+	return s.store(c.Context(), c, config.Catalog, req.Rows)
+}
+
+func (s Server) store(ctx context.Context, c *serve.Call, cat *catalog.Catalog, rows []api.TrendRow) (done api.TrendsImported, err error) {
+	farms, err := s.valuesOf(cat, rows)
 	if err != nil {
-		return nil, err
+		return done, err
 	}
-	var done api.TrendsImported
 	for _, farm := range slices.Sorted(maps.Keys(farms)) {
-		measured, err := s.HQ.ImportTrends(c.Context(), farm, farms[farm])
+		measured, err := s.HQ.ImportTrends(ctx, farm, farms[farm])
 		if err != nil {
-			return nil, err
+			return done, err
 		}
 		done.Stored, done.Measured = done.Stored+len(farms[farm])-measured, done.Measured+measured
 		s.Audit(c, "imported %s of farm %d", api.Count(len(farms[farm])-measured, "ten-minute value"), farm)

@@ -1,22 +1,13 @@
 // A case's attached files, and its export.
 import type { VNode } from "preact";
 import { useState } from "preact/hooks";
-import { call, prefix, query } from "../lib/api";
+import { base64Of, call, prefix, query } from "../lib/api";
 import { Card, Field, FormDialog, Problem, useAction } from "../lib/parts";
 import { useSite } from "../lib/site";
 import type { CaseDetail, CaseFile, FleetCertificate } from "../lib/types";
 import { bytes, when } from "../lib/words";
 
 const maxMB = 25, maxAlerts = 1000, uploadWithin = 15 * 60_000;
-
-function base64Of(file: File): Promise<string> {
-  const reader = new FileReader();
-  return new Promise((resolve, reject) => {
-    reader.onload = () => resolve((reader.result as string).split(";base64,")[1] ?? "");
-    reader.onerror = () => reject(new Error(`${file.name} can't be read`));
-    reader.readAsDataURL(file);
-  });
-}
 
 export function Files({ of: c, changed }: { of: CaseDetail; changed(): void }): VNode {
   const { operates, showDialog } = useSite();

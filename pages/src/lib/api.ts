@@ -55,6 +55,15 @@ export async function callChecked(method: string, path: string, body: unknown, c
   });
 }
 
+export function base64Of(file: File): Promise<string> {
+  const reader = new FileReader();
+  return new Promise((resolve, reject) => {
+    reader.onload = () => resolve((reader.result as string).split(";base64,")[1] ?? "");
+    reader.onerror = () => reject(new Error(`${file.name} can't be read`));
+    reader.readAsDataURL(file);
+  });
+}
+
 /** Tells a request from all but its own repeats. */
 export const newKey = (): string => crypto.getRandomValues(new Uint32Array(4)).join("-");
 

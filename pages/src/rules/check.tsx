@@ -5,7 +5,7 @@ import { call } from "../lib/api";
 import { Problem, useAction } from "../lib/parts";
 import type { Check } from "../lib/types";
 
-const pauseMs = 200;
+const pauseMs = 200, sentences = new Intl.Segmenter("en", { granularity: "sentence" });
 /** A check asks every farm for its readings, so it is not repeated more often. */
 const refreshMs = 5000;
 
@@ -57,7 +57,7 @@ export function ReadBack({ check, fix }: { check: Check; fix?(text: string): voi
         <div class="read-back">
           <h3>Read-back</h3>
           {check.notes?.map((note) => <p><b>{note}</b></p>)}
-          <p>{check.read_back}</p>
+          <p>{[...sentences.segment(check.read_back)].map(({ segment }) => <span>{segment}</span>)}</p>
         </div>
       )}
     </>

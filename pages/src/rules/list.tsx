@@ -104,7 +104,7 @@ export function RulesPage({ search: params }: { search: URLSearchParams }) {
               {Object.entries(orders).map(([name, { label }]) => <option value={name}>{label}</option>)}
             </select>
           )}
-          {writesRules && atHQ && found.length > 1 && <button onClick={() => showDialog(<ChangeLimit rules={found} />)}>Change a limit…</button>}
+          {writesRules && atHQ && found.length > 1 && <button onClick={() => showDialog(<ChangeLimit listed={found} />)}>Change a limit…</button>}
           {writesRules && atHQ && <a class="button primary" href="/rules/new">New rule</a>}
         </div>
       </div>

@@ -1,13 +1,13 @@
 // Trying a rule's text on a farm's last hour, or on every farm's last month, before it is saved.
 import type { VNode } from "preact";
 import { useEffect, useState } from "preact/hooks";
-import { call } from "../lib/api";
+import { call, query } from "../lib/api";
 import { Problem, useMore } from "../lib/parts";
 import { useSite } from "../lib/site";
 import type { Tried, TriedPlace, TryRequest } from "../lib/types";
 import { between, capital, count, duration, number, turbinesOf, when } from "../lib/words";
 
-interface Progress { places: TriedPlace[]; done: boolean; trends?: boolean; caveats?: string[]; error?: Error }
+interface Progress { places: TriedPlace[]; done: boolean; trends?: boolean; caveats?: string[]; sensor?: string; error?: Error }
 
 /** A farm answers for some turbines at a time. With no farm, it asks for the trends of each. */
 function useTried(text: string, farm: number): Progress {
@@ -16,8 +16,8 @@ function useTried(text: string, farm: number): Progress {
     let wanted = true;
     const askAll = async (): Promise<void> => {
       for (let request: TryRequest | undefined = { text, farm, trends: !farm }; request && wanted; ) {
-        const { places, next, trends, caveats }: Tried = await call<Tried>("POST", "/rules/try", request);
-        setProgress((sofar) => ({ places: [...sofar.places, ...places], done: !next, trends, caveats }));
+        const { places, next, trends, caveats, sensor }: Tried = await call<Tried>("POST", "/rules/try", request);
+        setProgress((sofar) => ({ places: [...sofar.places, ...places], done: !next, trends, caveats, sensor: sensor ?? sofar.sensor }));
         request = next;
       }
     };
@@ -34,6 +34,9 @@ function firstOf(place: TriedPlace): string {
   return place.tested ? "–" : "It had too little to judge";
 }
 
+const trendsOf = ({ farm, turbine, first, after, through }: TriedPlace, sensor: string): string =>
+  `/trends${query({ farm, turbine, sensor: first?.[0]?.sensor_name ?? sensor, since: after, until: through })}`;
+
 /** Gives a count only of what could be judged. */
 function verdictOf(places: TriedPlace[], past: string, alerts: string, trends?: boolean): string {
   const untested = places.filter((place) => !place.tested).length;
@@ -49,11 +52,12 @@ function verdictOf(places: TriedPlace[], past: string, alerts: string, trends?: 
 }
 
 function Result({ text, farm }: { text: string; farm: number }): VNode {
-  const { places, done, error, trends, caveats } = useTried(text, farm);
+  const { places, done, error, trends, caveats, sensor } = useTried(text, farm);
   const past = (farm ? `farm ${farm}` : "every farm") + (trends ? "'s last 30 days" : ""), hasPossible = places.some((place) => place.possible);
   const [shown, more] = useMore(places.toSorted((a, b) => b.alerts - a.alerts || (b.already_active ?? 0) - (a.already_active ?? 0) || (b.possible ?? 0) - (a.possible ?? 0)), 5);
   const alerts = count(places.reduce((sum, place) => sum + place.alerts, 0), "alert");
   const active = places.reduce((sum, place) => sum + (place.already_active ?? 0), 0);
+  const nameOf = (place: TriedPlace): string => capital((farm ? "" : `farm ${place.farm}, `) + (place.turbine ? turbinesOf(place.farm ?? farm, [place.turbine]) : "the farm"));
   const sofar = `${alerts} so far, on ${count(places.length, "turbine")}`;
   const stopped = places.length ? `Stopped before the end: ${sofar}.` : `It could not be tried on ${past}.`;
   return (
@@ -65,11 +69,11 @@ function Result({ text, farm }: { text: string; farm: number }): VNode {
       {done && places.length === 0 && <p>It watches none of that farm's turbines.</p>}
       {places.length > 0 && (
         <table>
-          <thead><tr><th>Where</th><th class="num">Tried on</th><th class="num">Input</th><th class="num">Alerts</th>{hasPossible && <th class="num">Possible</th>}<th>The first</th></tr></thead>
+          <thead><tr><th>Where</th><th class="num">Tried on</th><th class="num">{trends ? "Time with a result" : "Samples present"}</th><th class="num">Alerts</th>{hasPossible && <th class="num">Possible periods</th>}<th>The first</th></tr></thead>
           <tbody>
             {shown.map((place) => (
               <tr key={`${place.farm}.${place.turbine}`}>
-                <td>{capital((farm ? "" : `farm ${place.farm}, `) + (place.turbine ? turbinesOf(place.farm ?? farm, [place.turbine]) : "the farm"))}</td>
+                <td>{sensor ? <a href={trendsOf(place, sensor)}>{nameOf(place)}</a> : nameOf(place)}</td>
                 <td class="num">{duration(between(place.after, place.through))}</td>
                 <td class="num">{Math.floor(100 * place.input_share)}%</td>
                 <td class="num">{count(place.alerts)}</td>

@@ -1,7 +1,8 @@
 // Axes, a cursor and drag to zoom, around whatever paint draws.
 import { useLayoutEffect, useRef } from "preact/hooks";
 import uPlot from "uplot";
-import { axisLabels, clock, day, instant, number, offset } from "../lib/words";
+import { axisLabels, clock, day, number, offset } from "../lib/words";
+import { onClocks } from "../lib/zones";
 
 export type Range = [number, number];
 
@@ -24,8 +25,10 @@ interface Props {
   ticks: boolean;
   /** Of the x axis, if that is not seconds. */
   xUnit?: string;
-  /** The x axis is in seconds since the epoch, and shows dates in UTC. */
-  dated?: boolean;
+  /** The x axis is in seconds since the epoch, and shows dates by the clocks of this zone. */
+  zone?: string;
+  /** Gives the number to write for a place on the y axis, if that is another. */
+  yLabel?(value: number): number;
   height: number;
   label: string;
   paint(sheet: Sheet): void;
@@ -54,25 +57,25 @@ function sheetOf(u: uPlot): Sheet {
 
 const tick = (seconds: number) => offset(seconds, Math.max(0, String(Number(seconds.toFixed(6))).split(".")[1]?.length ?? 0));
 
-function date(seconds: number): string {
-  const t = instant(seconds * 1000);
-  return seconds % 86400 ? clock(t).slice(0, 5) : day(t).slice(0, -5);
+function date(seconds: number, zone: string): string {
+  const t = onClocks(seconds, zone);
+  return clock(t) === "00:00:00" ? day(t).slice(0, -5) : clock(t).slice(0, 5);
 }
 
 function options(props: { current: Props }, width: number): uPlot.Options {
-  const { y, height, hover, wholeNumbers, ticks, xUnit, dated } = props.current;
+  const { y, height, hover, wholeNumbers, ticks, xUnit, zone } = props.current;
   const axis: uPlot.Axis = { font, stroke: () => colour("var(--quiet)"), grid: { stroke: () => colour("var(--grid)"), width: 1 }, ticks: { show: false } };
   const exact: uPlot.Range.Function = (_, min, max) => [min, max];
   return {
     width, height, padding: [ticks && !y ? 0 : 6, 26, ticks ? 0 : 6, 0], legend: { show: false },
-    scales: { x: { time: !!dated, range: exact }, y: { range: exact, dir: y && y[0] > y[1] ? -1 : 1 } },
-    tzDate: (seconds) => uPlot.tzDate(new Date(seconds * 1000), "Etc/UTC"),
+    scales: { x: { time: !!zone, range: exact }, y: { range: exact, dir: y && y[0] > y[1] ? -1 : 1 } },
+    tzDate: (seconds) => uPlot.tzDate(new Date(seconds * 1000), zone ?? "UTC"),
     series: [{}, { paths: () => null, points: { show: false } }],
     axes: [
-      { ...axis, size: ticks ? 20 : 0, gap: 4, space: 80, values: (_, all) => all.map((t) => (!ticks ? "" : dated ? date(t) : xUnit ? `${number(t)} ${xUnit}` : tick(t))) },
+      { ...axis, size: ticks ? 20 : 0, gap: 4, space: 80, values: (_, all) => all.map((t) => (!ticks ? "" : zone ? date(t, zone) : xUnit !== undefined ? `${number(t)} ${xUnit}` : tick(t))) },
       {
         ...axis, size: 54, gap: 6, space: Math.min(28, height / 5.3), grid: y ? axis.grid : { show: false },
-        incrs: wholeNumbers ? [1, 2, 5, 10, 20, 50, 100, 200, 500] : undefined, values: (_, all) => (y ? axisLabels(all) : all.map(() => "")),
+        incrs: wholeNumbers ? [1, 2, 5, 10, 20, 50, 100, 200, 500] : undefined, values: (_, all) => (y ? axisLabels(all.map((v) => props.current.yLabel?.(v) ?? v)) : all.map(() => "")),
       },
     ],
     cursor: { y: false, points: { show: false }, drag: { setScale: false, dist: 4 }, sync: hover && { key: "plots" } },
@@ -101,7 +104,7 @@ function options(props: { current: Props }, width: number): uPlot.Options {
 export function Chart(given: Props) {
   const box = useRef<HTMLDivElement>(null), chart = useRef<uPlot>(null), props = useRef(given) as { current: Props };
   props.current = given;
-  const { x, y = [0, 1], height, paint } = given;
+  const { x, y = [0, 1], height, paint, zone, xUnit } = given;
   useLayoutEffect(() => {
     const host = box.current!, u = (chart.current = new uPlot(options(props, host.clientWidth), [[], []], host));
     const sizes = new ResizeObserver(() => host.clientWidth !== u.width && u.setSize({ width: host.clientWidth, height }));
@@ -117,8 +120,8 @@ export function Chart(given: Props) {
       sizes.disconnect();
       u.destroy();
     };
-  }, [height]);
+  }, [height, zone, xUnit]);
   // The only data that uPlot gets is the corners: streams don't share their times, so paint draws them.
-  useLayoutEffect(() => chart.current!.setData([x, y]), [...x, ...y, paint, height]);
+  useLayoutEffect(() => chart.current!.setData([x, y]), [...x, ...y, paint, height, zone, xUnit]);
   return <div class="chart" ref={box} role="img" aria-label={given.label} onDblClick={() => given.zoom()} />;
 }

@@ -1,11 +1,11 @@
 // Draws a farm's turbines faintly, their median dashed, and one of them in full.
 import type { VNode } from "preact";
-import { useCallback } from "preact/hooks";
+import { useCallback, useMemo } from "preact/hooks";
 import type { Kind } from "../lib/types";
 import { Chart, type Range, type Sheet } from "../snapshot/chart";
 import { rule } from "../snapshot/paint";
 import { isCode } from "../snapshot/streams";
-import { less, medianLine, type Statistic, type Table } from "./table";
+import { average, less, medianLine, type Statistic, type Table } from "./table";
 
 /** What is drawn of a table. apart has each turbine's line less the median. */
 export interface Lines { table: Table; shown: Map<number, Float64Array>; apart: Map<number, Float64Array>; median: Float64Array; hasBands: boolean; wraps: boolean }
@@ -24,7 +24,7 @@ export function linesOf(table: Table, statistic: Statistic, kind?: Kind, relativ
   return { table, apart, wraps, shown: relative ? apart : own, median: relative ? median.map((v) => v * 0) : median, hasBands: statistic === "mean" && !relative && !wraps };
 }
 
-function rangeOf(lines: Float64Array[]): Range {
+export function rangeOf(lines: Float64Array[]): Range {
   let low = Infinity, high = -Infinity;
   for (const line of lines) {
     for (const v of line) {
@@ -36,9 +36,27 @@ function rangeOf(lines: Float64Array[]): Range {
   return low > high ? [0, 1] : [low - margin, high + margin];
 }
 
+/** Turns directions so that the scale ends where they are fewest, and a line near north stays whole. */
+export function turning(lines: Float64Array[]): (degrees: number) => number {
+  const centre = average(Float64Array.from(lines.flatMap((line) => [...line].filter((v) => !Number.isNaN(v)))), true) || 0;
+  return (v) => centre + less(v, centre, true);
+}
+
+/** Writes a turned direction as the sensor gives it: from 0 to 360, unless it has some below zero. */
+export const compassOf = (lines: Float64Array[]): ((degrees: number) => number) =>
+  lines.some((line) => line.some((v) => v < 0)) ? (v) => less(v, 0, true) : (v) => v - 360 * Math.floor(v / 360);
+
+function turned({ shown, median, wraps }: Lines): Pick<Lines, "shown" | "median"> & { yLabel?(v: number): number } {
+  const all = [...shown.values()];
+  if (!wraps || all.some((line) => line.some((v) => Math.abs(v) > 360))) return { shown, median }; // One that counts its turns has no end to its scale.
+  const turn = turning(all);
+  return { shown: new Map([...shown].map(([id, line]) => [id, line.map(turn)])), median: median.map(turn), yLabel: compassOf(all) };
+}
+
 interface Props {
   lines: Lines;
   span: Range;
+  zone?: string;
   chosen?: number;
   /** A time to mark. */
   mark?: number;
@@ -49,8 +67,8 @@ interface Props {
   hover?(step?: number): void;
 }
 
-export function TrendPlot({ lines, span, chosen = 0, mark, height, label, zoom, choose, hover }: Props): VNode {
-  const { table: { first, step, turbines }, shown, median, wraps } = lines;
+export function TrendPlot({ lines, span, zone = "UTC", chosen = 0, mark, height, label, zoom, choose, hover }: Props): VNode {
+  const { table: { first, step, turbines }, wraps } = lines, { shown, median, yLabel } = useMemo(() => turned(lines), [lines]);
   const band = lines.hasBands ? turbines.get(chosen) : undefined;
   const paint = useCallback((sheet: Sheet): void => {
     const { ctx, x, y, colour } = sheet;
@@ -82,7 +100,7 @@ export function TrendPlot({ lines, span, chosen = 0, mark, height, label, zoom, 
   };
   return (
     <Chart
-      x={span} y={rangeOf([...shown.values(), ...(band ? [band.min, band.max] : [])])} ticks dated height={height} label={label}
+      x={span} y={rangeOf([...shown.values(), ...(band ? [band.min, band.max] : [])])} yLabel={yLabel} ticks zone={zone} height={height} label={label}
       paint={paint} zoom={zoom} pick={pick} hover={hover && ((seconds) => hover(seconds && stepAt(seconds)))}
     />
   );

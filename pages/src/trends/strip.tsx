@@ -8,6 +8,7 @@ import { millis, shortTurbine } from "../lib/words";
 import type { Range } from "../snapshot/chart";
 import { home, isCode, kindOf, kindsOn, parse, sensorName } from "../snapshot/streams";
 import { linesOf, TrendPlot } from "./plot";
+import { usualAgainst } from "./scatter";
 import { daySeconds, useTable, utc } from "./table";
 
 /** The rule's inputs or, for a snapshot by hand, the first sensor of each kind. */
@@ -25,7 +26,8 @@ export function TrendStrip({ picture }: { picture: Picture }): VNode | null {
   const { table, error } = useTable(sensor ? { farm, sensor, span } : undefined, 130);
   const lines = useMemo(() => (table?.turbines.size ? linesOf(table, "mean", sensors.get(sensor!)) : undefined), [table]);
   if (!lines && !picked) return null;
-  const address = ([since, until]: Range) => `/trends${query({ farm, turbine, sensor, since: utc(since), until: utc(until) })}`;
+  const address = ([since, until]: Range, against?: string) => `/trends${query({ farm, turbine, sensor, against, since: utc(since), until: utc(until), alert: picture.alert.by_hand ? "" : picture.alert.id })}`;
+  const load = usualAgainst(kindsOn(picture, farm, home(picture).turbine).map((kind) => sensorName(kind, 1)), sensor!);
   return (
     <section class="card plots strip" aria-label="The last 30 days">
       <div>
@@ -33,6 +35,7 @@ export function TrendStrip({ picture }: { picture: Picture }): VNode | null {
         {sensors.size > 1 ? <select aria-label="Sensor of the trend" value={sensor} onInput={(e) => pick(e.currentTarget.value)}>{[...sensors.keys()].map((name) => <option>{name}</option>)}</select> : <p>{sensor}</p>}
         <p class="quiet">{turbine && `Thick: ${shortTurbine(farm, turbine)}. `}{isCode(sensors.get(sensor!)) ? "Each point is the highest code of its time." : "Dashed: the farm's median."}</p>
         <a href={address(span)}>Open in Trends</a>
+        {load && !isCode(sensors.get(sensor!)) && <a href={address(span, load)}>Against {load}</a>}
       </div>
       {lines ? <TrendPlot lines={lines} span={span} chosen={turbine} mark={at} height={110} label={`Trend of ${sensor}`} zoom={(to) => go(address(to ?? span))} />
         : <p class="quiet">{error?.message ?? (table && "It has no trends for that time.")}</p>}

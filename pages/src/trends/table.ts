@@ -12,15 +12,15 @@ export type Statistic = (typeof statistics)[number];
 /** Each line has a value for every step from the first, or NaN. Times are in seconds since the epoch. */
 export interface Table { first: number; step: number; turbines: Map<number, Record<Statistic, Float64Array>> }
 
-export interface Asked { farm: number; sensor: string; span: Range }
+export interface Asked { farm: number; sensor: string; span: Range; turbines?: number[] }
 
 /** The shortest step that gives at most so many. Those of six hours and more are quick however long the span. */
 export const stepFor = ([from, to]: Range, most: number): number => [600, 1800, hour, 2 * hour, 6 * hour, 12 * hour].find((s) => (to - from) / s <= most) ?? daySeconds;
 
 export const utc = (seconds: number): string => new Date(seconds * 1000).toISOString().replace(/\.\d+/, "");
 
-export const trendsPath = ({ farm, sensor, span }: Asked, step: number, format?: string): string =>
-  `/trends${query({ farm, sensor, since: utc(span[0]), until: utc(span[1]), step: `${step / 60}m`, format })}`;
+export const trendsPath = ({ farm, sensor, span, turbines }: Asked, step: number, format?: string): string =>
+  `/trends${query({ farm, turbine: turbines?.map(String), sensor, since: utc(span[0]), until: utc(span[1]), step: `${step / 60}m`, format })}`;
 
 function tableOf({ rows, step_s: step }: Trends): Table {
   const times = new Map([...new Set(rows.map((r) => r.time))].map((t) => [t, millis(t) / 1000]));

@@ -62,6 +62,10 @@ func (w *Write) MayHaveHung(p *Part, s catalog.Sensor, span sample.Span) {
 
 // Vouch is a Birth that reports no value: the connection vouches for the one that the sensor has.
 func (w *Write) Vouch(p *Part, s catalog.Sensor, born, lag sample.Time) {
+	w.vouch(p, s, born, lag, 0)
+}
+
+func (w *Write) vouch(p *Part, s catalog.Sensor, born, lag sample.Time, leg series.Leg) {
 	const leastLag = 20 * sample.Millisecond // The way of a message explains less.
 	if lag != 0 {
 		lag -= offsetAt(w.in.turbine(p.entry.ID).currentClocks(), idOf(s), born-lag)
@@ -69,7 +73,7 @@ func (w *Write) Vouch(p *Part, s catalog.Sensor, born, lag sample.Time) {
 	if max(lag, -lag) < leastLag || lag > lastvalue.MostLag || lag < -records.OnTime {
 		lag = 0
 	}
-	n := lastvalue.Notice{Kind: lastvalue.Affirm, Traits: lastvalue.Numbered, Time: born + 1, Lag: lag}
+	n := lastvalue.Notice{Kind: lastvalue.Affirm, Traits: lastvalue.Numbered, Time: born + 1, Lag: lag, Leg: uint32(leg)}
 	n.Gateway = p.gateway
 	p.add(s, series.NoticeOf(n))
 }

@@ -17,8 +17,13 @@ import (
 // OnLeg names the stream that the write is of. It matters only for a twin.
 func (w *Write) OnLeg(name string) {
 	if w.declared.IsTwin {
-		w.leg = series.LegOf(crc32.ChecksumIEEE([]byte(name)) ^ w.gateway())
+		w.leg = w.LegOf(name)
 	}
+}
+
+// LegOf returns the gateway's leg of some name.
+func (w *Write) LegOf(name string) series.Leg {
+	return series.LegOf(crc32.ChecksumIEEE([]byte(name)) ^ w.gateway())
 }
 
 // markLeg takes a part whose samples have their offsets. Periodic ones are left unmarked where that can't matter, so that two legs' entries can be equal.

@@ -34,7 +34,7 @@ func (w *Write) Miss(list []Missed, p *Part, name []byte, r Reading) []Missed {
 			}
 			t = min(w.Arrived, t+offsetAt(w.in.turbine(p.entry.ID).currentClocks(), idOf(s), t))
 		}
-		n := lastvalue.Notice{Kind: lastvalue.Lost, Traits: lastvalue.Numbered, Time: t + 1, From: cmp.Or(r.Born, t) + 1}
+		n := lastvalue.Notice{Kind: lastvalue.Lost, Traits: lastvalue.Numbered, Time: t + 1, From: cmp.Or(r.Born, t) + 1, Leg: uint32(r.Leg)}
 		n.Gateway, n.Source = p.gateway, 1+rand.Uint32N(series.MaxSource)
 		p.addApart(s, n)
 		list = append(list, Missed{p.name, s, n})

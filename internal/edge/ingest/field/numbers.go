@@ -89,7 +89,7 @@ func (w *Write) Outlasted(born, stood, ended sample.Time) *Handover {
 }
 
 // CarryOn voids the doubts that have been cast on a sensor's last birth, under each id that it has had since.
-func (w *Write) CarryOn(h *Handover, p *Part, name []byte) {
+func (w *Write) CarryOn(h *Handover, p *Part, name []byte, leg series.Leg) {
 	cat := w.index.cat
 	ids := slices.DeleteFunc(w.sensorsFor(nil, p, name, Reading{Time: h.at, Mode: Doubt}), func(s catalog.Sensor) bool { return !cat.Kinds[s.Kind].OnChange })
 	if len(ids) == 0 {
@@ -105,13 +105,14 @@ func (w *Write) CarryOn(h *Handover, p *Part, name []byte) {
 		all := slices.Concat(p.index.cat.Models[p.entry.Model].Kinds, slices.Sorted(maps.Keys(w.goneKinds(p))))
 		kinds := slices.DeleteFunc(all, func(kind sample.KindID) bool { return !cat.Kinds[kind].OnChange })
 		entries := w.look(g.Turbine, sample.KindsOf(kinds...), sample.Span{From: h.at - 1, To: h.at + 1})
-		unbind := func(s *lastvalue.Sensor) *lastvalue.Notice { return h.unbind(s, p.gateway) }
+		unbind := func(s *lastvalue.Sensor) *lastvalue.Notice { return h.unbind(s.OfLeg(uint32(leg)), p.gateway) }
 		for _, kind := range kinds {
 			shape := series.Shape{Kind: kind, Sensors: cat.Kinds[kind].Places(), OnChange: true}
 			h.unbinds[sample.Group{Turbine: g.Turbine, Kind: kind}] = series.Unbinds(entries, shape, unbind)
 		}
 	}
 	if notice, ok := h.unbinds[g][oldest.Index]; ok {
+		notice.Catalog = uint32(leg)
 		for _, s := range ids {
 			p.add(s, notice)
 		}

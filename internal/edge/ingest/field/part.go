@@ -1,6 +1,7 @@
 package field
 
 import (
+	"cmp"
 	"iter"
 	"slices"
 	"sort"
@@ -84,11 +85,15 @@ func (p *Part) addSample(s catalog.Sensor, r Reading, onChange bool, at stamp) {
 
 // addNotice adds a notice that speaks of all that had arrived by a time, some time after its connection's birth.
 func (p *Part) addNotice(s catalog.Sensor, mode series.Mode, t, sinceBirth sample.Time) {
-	p.add(s, series.Reading{Time: t + 1, Value: float64(sinceBirth / sample.Millisecond), Gateway: p.gateway, Mode: mode})
+	p.addLegsNotice(s, mode, t, sinceBirth, 0)
+}
+
+func (p *Part) addLegsNotice(s catalog.Sensor, mode series.Mode, t, sinceBirth sample.Time, leg series.Leg) {
+	p.add(s, series.Reading{Time: t + 1, Value: float64(sinceBirth / sample.Millisecond), Gateway: p.gateway, Catalog: uint32(leg), Mode: mode})
 }
 
 func (p *Part) add(s catalog.Sensor, r series.Reading) {
-	r.Sensor, r.Catalog, p.sources = uint16(s.Index), p.catalog, p.sources|r.Source
+	r.Sensor, r.Catalog, p.sources = uint16(s.Index), cmp.Or(r.Catalog, p.catalog), p.sources|r.Source
 	p.readings[s.Kind] = append(p.readings[s.Kind], r)
 }
 

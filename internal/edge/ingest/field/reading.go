@@ -31,6 +31,8 @@ type Reading struct {
 	Overflowed bool
 	// Born is when the birth came that it is of, or that a Doubt is about, or zero. A later birth on another connection voids the Doubt.
 	Born sample.Time
+	// Leg, unless zero, is the one of a twin's two that a birth or a doubt is of.
+	Leg series.Leg
 	// Lag, for a birth, is how far its source's clock is known to be behind this edge's.
 	Lag sample.Time
 }

@@ -20,6 +20,7 @@ type loss struct {
 	sensor catalog.Sensor
 	time   sample.Time // Source time, or NoTime.
 	place  int         // How many readings of its kind came before it.
+	leg    series.Leg  // Zero unless only that one of a twin's two may lack it.
 	// followed says that the part has a later sample of the sensor.
 	followed bool
 }
@@ -50,7 +51,7 @@ func (w *Write) isLikely(p *Part, s catalog.Sensor, t sample.Time) bool {
 func idOf(s catalog.Sensor) records.SensorID { return records.SensorOf(s.Kind, uint16(s.Index)) }
 
 // lose notes that a sample is not kept.
-func (w *Write) lose(p *Part, s catalog.Sensor, t sample.Time) {
+func (w *Write) lose(p *Part, s catalog.Sensor, t sample.Time, leg series.Leg) {
 	if !w.index.cat.Kinds[s.Kind].OnChange {
 		return
 	}
@@ -59,7 +60,7 @@ func (w *Write) lose(p *Part, s catalog.Sensor, t sample.Time) {
 	}
 	if len(p.losses) < MaxReadings {
 		w.count++
-		p.losses = append(p.losses, loss{sensor: s, time: t, place: len(p.readings[s.Kind])})
+		p.losses = append(p.losses, loss{sensor: s, time: t, place: len(p.readings[s.Kind]), leg: leg})
 	}
 }
 
@@ -103,6 +104,6 @@ func (p *Part) addLosses(losses []loss, clocks []records.Clock, arrived sample.T
 		if l.time != NoTime {
 			t = min(t, l.time+offsetAt(clocks, idOf(l.sensor), l.time))
 		}
-		p.addNotice(l.sensor, series.Lost, t, 0)
+		p.addLegsNotice(l.sensor, series.Lost, t, 0, l.leg)
 	}
 }

@@ -231,7 +231,7 @@ func (w *Write) addAny(place int, p *Part, name []byte, r Reading) {
 	}
 	lose := func(t sample.Time) {
 		for _, s := range sensors {
-			w.lose(p, s, t)
+			w.lose(p, s, t, 0)
 		}
 	}
 	switch {
@@ -243,11 +243,13 @@ func (w *Write) addAny(place int, p *Part, name []byte, r Reading) {
 		}
 		for _, s := range sensors {
 			if w.index.cat.Kinds[s.Kind].OnChange {
-				p.addNotice(s, notices[r.Mode], since, since-from)
+				p.addLegsNotice(s, notices[r.Mode], since, since-from, r.Leg)
 			}
 		}
 	case r.Mode == LostAfter:
-		lose(r.Time)
+		for _, s := range sensors {
+			w.lose(p, s, r.Time, r.Leg)
+		}
 	case p.misnamed:
 		w.doubtMisnamed(p, sensors, r.Time)
 		w.refuseName(place, p.name)
@@ -294,7 +296,7 @@ func (w *Write) addStamped(p *Part, sensors []catalog.Sensor, r Reading, at stam
 			kept.Quality = series.OnlyAMark
 		}
 		if onChange && r.Mode == Birth {
-			w.Vouch(p, s, cmp.Or(r.Born, w.Arrived), r.Lag)
+			w.vouch(p, s, cmp.Or(r.Born, w.Arrived), r.Lag, r.Leg)
 		}
 	}
 }

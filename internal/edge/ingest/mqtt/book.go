@@ -1,6 +1,7 @@
 package mqtt
 
 import (
+	"cmp"
 	"context"
 	"maps"
 	"slices"
@@ -17,7 +18,7 @@ const (
 	inFlight = 15 * sample.Second
 	// keepSlips is how long one that doesn't wait is remembered.
 	keepSlips = mostOvertaken + inFlight
-	// reloadEvery is how often the logs are read in full while some are away.
+	// reloadEvery is how often the logs are read in full while some are away, or the shelf is stale.
 	reloadEvery = 10 * sample.Second
 )
 
@@ -129,7 +130,21 @@ func (b *book) finish(id uint64, isRefused bool) {
 	} else {
 		b.unmarked.Read = append(b.unmarked.Read, id)
 	}
+	if b.entries[id] == nil {
+		b.shelf.doubt()
+	}
 	b.noteDone(id, isRefused, sample.Now())
+}
+
+// hasNews reports whether some marks are done with a slip, and the book has not known that.
+func (b *book) hasNews(marks []mark) bool {
+	isNews := func(id uint64) bool {
+		e := cmp.Or(b.entries[id], b.early[id])
+		return e == nil || e.Waits && !e.isRead
+	}
+	return slices.ContainsFunc(marks, func(m mark) bool {
+		return slices.ContainsFunc(m.Read, isNews) || slices.ContainsFunc(m.Refused, isNews)
+	})
 }
 
 // noteDone reports whether the slip is this process's, and it had not known.
@@ -174,7 +189,7 @@ func (b *book) prune(now sample.Time) (oldest sample.Time) {
 			oldest = min(oldest, e.Logged)
 		}
 	}
-	isFull := len(b.entries) >= b.room() || b.shelf.isDue
+	isFull := len(b.entries) >= b.room() || b.shelf.isDue || b.shelf.isStale
 	maps.DeleteFunc(b.entries, func(_ uint64, e *entry) bool {
 		return e.Logged < min(oldest, now)-keepSlips || isFull && e.isData() && (e.isRead || !e.Waits)
 	})
@@ -185,7 +200,7 @@ func (b *book) prune(now sample.Time) (oldest sample.Time) {
 
 // readBook brings the book up to date. If it is whole, and only what was logged since some time is news, it reads no more than that.
 func (n *edgeNode) readBook(ctx context.Context, w *field.Write, since sample.Time) (isReadElsewhere bool) {
-	b, now := &n.book, w.Arrived
+	b, now, isReloading := &n.book, w.Arrived, false
 	read := func(span sample.Span) (through sample.Time, isWhole bool) {
 		found, isWhole := w.Parked(ctx, n.key, log.ParkedMarks, span)
 		marks := make([]mark, len(found))
@@ -194,6 +209,9 @@ func (n *edgeNode) readBook(ctx context.Context, w *field.Write, since sample.Ti
 		}
 		n.mu.Lock()
 		defer n.mu.Unlock()
+		if !isReloading && b.hasNews(marks) {
+			b.shelf.doubt()
+		}
 		isReadElsewhere = b.merge(marks, min(span.To, now), now) || isReadElsewhere
 		b.isWhole = b.isWhole && isWhole
 		return b.through, isWhole
@@ -204,7 +222,7 @@ func (n *edgeNode) readBook(ctx context.Context, w *field.Write, since sample.Ti
 	}
 	b.peeked = now
 	n.mu.Lock()
-	isReopened := b.shelf.isDue
+	isReopened := b.shelf.isDue || b.shelf.isStale && now-b.loaded >= reloadEvery
 	n.mu.Unlock()
 	if now-b.looked < keepSlips && !isReopened {
 		if now-b.looked >= lookEvery {
@@ -230,6 +248,7 @@ func (n *edgeNode) readBook(ctx context.Context, w *field.Write, since sample.Ti
 	n.mu.Lock()
 	b.isWhole, b.isDue, b.looked, b.loaded, b.shelf = isWhole, true, now, now, shelf{}
 	n.mu.Unlock()
+	isReloading = true
 	to, isDone := sample.Forever, false
 	for _, back := range lookBacks {
 		for to > now-back && !isDone {

@@ -138,7 +138,7 @@ func (n *edgeNode) look(ctx context.Context, since sample.Time) (isDone bool) {
 	if d.err == nil {
 		b.unmarked.Read, b.unmarked.Refused, b.through = b.unmarked.Read[len(news.Read):], b.unmarked.Refused[len(news.Refused):], max(b.through, news.Through)
 	}
-	return d.err == nil && b.isWhole && b.through >= b.lastWaiting && !isAwaited && !isUnweighed && len(n.order.gaps)+len(b.offered)+len(b.unmarked.Read)+len(b.unmarked.Refused)+len(n.later) == 0
+	return d.err == nil && b.isWhole && !b.shelf.isStale && b.through >= b.lastWaiting && !isAwaited && !isUnweighed && len(n.order.gaps)+len(b.offered)+len(b.unmarked.Read)+len(b.unmarked.Refused)+len(n.later) == 0
 }
 
 // followParked gives the node what has come to other edges, or before its birth, or on a connection that has since proved to count.

@@ -9,6 +9,7 @@ import (
 	"sync/atomic"
 
 	"github.com/windsnap/windsnap/internal/edge/ingest/field"
+	"github.com/windsnap/windsnap/internal/edge/series"
 	"github.com/windsnap/windsnap/internal/sample"
 )
 
@@ -20,6 +21,7 @@ type device struct {
 	born    bool
 	from    int64       // The number of its birth or its death, or zero.
 	since   sample.Time // When its birth, or else its first data, came.
+	leg     series.Leg  // Zero unless its node is a twin's.
 	byName  map[string]*declared
 	byAlias map[uint64]*declared
 	// recent is byAlias by an alias's low bits, which are cheaper to try. Most gateways count their aliases up.
@@ -36,9 +38,11 @@ type declared struct {
 	name            []byte
 	alias, datatype uint64
 	memo            field.Memo
-	value           float64 // The last that was read, but for history.
-	isHousekeeping  bool
-	members         map[uint64]*declared // Those of a template that have aliases.
+	// value is the last that was read, and valueAt its timestamp. History counts only if it is later than that.
+	value          float64
+	valueAt        uint64
+	isHousekeeping bool
+	members        map[uint64]*declared // Those of a template that have aliases.
 }
 
 func newDevice(h hand, turbine []byte) *device {
@@ -308,7 +312,7 @@ func timeOf(millis uint64) sample.Time {
 }
 
 func (d *device) add(h hand, part *field.Part, m *metric, mode field.Mode, isGuessed bool) {
-	r := field.Reading{Time: m.time(), Quality: m.quality, Mode: mode, Born: d.since}
+	r := field.Reading{Time: m.time(), Quality: m.quality, Mode: mode, Born: d.since, Leg: d.leg}
 	if m.null {
 		r.Quality = sample.Bad
 	}
@@ -322,8 +326,8 @@ func (d *device) add(h hand, part *field.Part, m *metric, mode field.Mode, isGue
 	var err error
 	r.Value, err = m.value()
 	if err == nil {
-		if !m.historical {
-			m.declared.value = r.Value
+		if last := m.declared; !m.historical || 0 < last.valueAt && last.valueAt < m.millis {
+			last.value, last.valueAt = r.Value, m.millis
 		}
 		h.w.AddAgain(h.place, part, m.name, &m.declared.memo, &r)
 	} else if h.w.Knows(part, m.name) {
@@ -351,6 +355,6 @@ func (d *device) eachSensor(h hand, visit func(part *field.Part, name []byte)) {
 // doubt says that the device's report-on-change sensors no longer vouch for their last values.
 func (d *device) doubt(h hand, mode field.Mode, since sample.Time) {
 	d.eachSensor(h, func(part *field.Part, name []byte) {
-		h.w.AddDoubt(h.place, part, name, field.Reading{Mode: mode, Time: since, Born: d.since})
+		h.w.AddDoubt(h.place, part, name, field.Reading{Mode: mode, Time: since, Born: d.since, Leg: d.leg})
 	})
 }

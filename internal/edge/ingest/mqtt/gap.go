@@ -130,9 +130,9 @@ func (n *edgeNode) doubtGaps(h hand, patience sample.Time) {
 func (n *edgeNode) mark(h hand, g *gap, d *device, sent, history sample.Time) {
 	had := len(g.marks)
 	d.eachSensor(h, func(part *field.Part, name []byte) {
-		g.marks = h.w.Miss(g.marks, part, name, field.Reading{Mode: field.Lost, Time: max(g.heard, d.since), Born: d.since})
+		g.marks = h.w.Miss(g.marks, part, name, field.Reading{Mode: field.Lost, Time: max(g.heard, d.since), Born: d.since, Leg: d.leg})
 		for _, t := range slices.Compact([]sample.Time{sent, history}) {
-			if t != 0 {
+			if t != 0 { // It names no leg: a twin's other may end before it has come that far.
 				g.marks = h.w.Miss(g.marks, part, name, field.Reading{Mode: field.LostAfter, Time: t})
 			}
 		}

@@ -8,10 +8,7 @@ import (
 )
 
 // Each of many nodes loses a message, and goes on for a long time before its next birth.
-// That none is then counted as parked holds only for slow messages: see TestKnownAFullBooksTallyEnds.
-func TestWhatWaitsInMemoryIsBoundedForAllNodesTogether(t *testing.T) { waitInAllNodes(t, false) }
-
-func waitInAllNodes(t *testing.T, countsFastTally bool) {
+func TestWhatWaitsInMemoryIsBoundedForAllNodesTogether(t *testing.T) {
 	const count, each = 4, 450
 	held, inBooks := mostHeldInAll, mostInBooks
 	defer func() { mostHeldInAll, mostInBooks = held, inBooks }()
@@ -49,10 +46,8 @@ func waitInAllNodes(t *testing.T, countsFastTally bool) {
 				if mostHeld > 64<<10 || mostEntries > (128<<10)/entryBytes+count*leastEntries {
 					t.Errorf("%d bytes were held, and the books had %d entries", mostHeld, mostEntries)
 				}
-				if got := len(b.farm.Points(1, power, 0)); got != count*(each+2) {
-					t.Errorf("%d of %d are read", got, count*(each+2))
-				} else if b.parked() > 0 && (countsFastTally || every > time.Millisecond) {
-					t.Errorf("all are read, and %d count as parked", b.parked())
+				if got := len(b.farm.Points(1, power, 0)); got != count*(each+2) || b.parked() > 0 {
+					t.Errorf("%d of %d are read, and %d parked", got, count*(each+2), b.parked())
 				}
 				all := b.sparkplug.all
 				time.Sleep(5 * time.Minute)

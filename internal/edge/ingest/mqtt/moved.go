@@ -17,7 +17,7 @@ import (
 type resumption struct {
 	first  uint8
 	hash   uint32
-	resent bool
+	resent bool // The first may have come before: it says so, or its timestamp tells it from any other.
 }
 
 // birthPatience is how long after its node a device may be born, and not have been away.
@@ -170,7 +170,7 @@ func (n *edgeNode) tryCarry(h hand, c carry) bool {
 		}
 	}
 	if !isRefused {
-		c.device.eachSensor(h, func(part *field.Part, name []byte) { h.w.CarryOn(c.handover, part, name) })
+		c.device.eachSensor(h, func(part *field.Part, name []byte) { h.w.CarryOn(c.handover, part, name, c.device.leg) })
 	}
 	return true
 }

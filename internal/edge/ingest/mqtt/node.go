@@ -152,7 +152,7 @@ func (n *edgeNode) follow(h hand, m *incoming) {
 		return
 	}
 	if isFirst && h.isRelayed {
-		n.resumed = &resumption{m.Seq, m.Hash, h.isResent}
+		n.resumed = &resumption{m.Seq, m.Hash, h.isResent || m.IsStamped}
 	}
 	switch n.needed = n.needed || !n.born; turn {
 	case afterGap:
@@ -233,7 +233,7 @@ func (n *edgeNode) device(h hand, m *incoming) *device {
 		return nil
 	}
 	d := newDevice(h, turbineOf(h.w, m.Device, n.Node))
-	d.since = h.came
+	d.since, d.leg = h.came, n.leg(h.w)
 	if m.isBirth() {
 		d.since = max(d.since, n.lastBirths[m.Device])
 	}

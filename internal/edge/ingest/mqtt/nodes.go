@@ -11,6 +11,7 @@ import (
 	"github.com/windsnap/windsnap/internal/base/chans"
 	"github.com/windsnap/windsnap/internal/edge/ingest/field"
 	"github.com/windsnap/windsnap/internal/edge/log"
+	"github.com/windsnap/windsnap/internal/edge/series"
 	"github.com/windsnap/windsnap/internal/net/trust"
 	"github.com/windsnap/windsnap/internal/sample"
 )
@@ -35,6 +36,14 @@ func (id *nodeID) own() string {
 		return id.name()
 	}
 	return id.name() + "\x00" + id.Client
+}
+
+// leg is zero unless its gateway is a twin.
+func (id *nodeID) leg(w *field.Write) series.Leg {
+	if id.Client == "" {
+		return 0
+	}
+	return w.LegOf(id.Client)
 }
 
 func (id *nodeID) source(device string) string { return id.own() + "/" + device }

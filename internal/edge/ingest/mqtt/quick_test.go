@@ -7,6 +7,7 @@ import (
 )
 
 func TestMain(m *testing.M) {
-	quick.Without("TestABacklogOfAnySizeIsReadAtItsBirth", "TestAPoolAcrossEdgesStopsAskingForBirths", "TestANodeIsFollowedThroughAPoolInAnyOrder")
+	quick.Without("TestABacklogOfAnySizeIsReadAtItsBirth", "TestAPoolAcrossEdgesStopsAskingForBirths", "TestANodeIsFollowedThroughAPoolInAnyOrder",
+		"TestASwitchIsKnownWhileOneOfTwoBridgesLasts")
 	m.Run()
 }

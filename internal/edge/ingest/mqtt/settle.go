@@ -326,6 +326,7 @@ func (s *settlement) events(i int) []*entry {
 // born returns the device that a birth declares.
 func (d *desk) born(b *parkedBirth) *device {
 	born := newDevice(hand{sparkplug: new(sparkplug)}, turbineOf(d.w, b.Slip.Device, d.n.Node))
+	born.leg = d.n.leg(d.w)
 	m, _ := parseMessage(b.Payload) // It has been parsed before.
 	_ = born.declareAll(&m)         // Its refusals have been told.
 	return born

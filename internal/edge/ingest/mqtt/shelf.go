@@ -15,6 +15,8 @@ type shelf struct {
 	piles map[pileKey]pile
 	// isDue says that the logs are to be read again.
 	isDue bool
+	// isStale says that a slip has been done with by some other way than this book's, so that the tally may be too high, or the book have room.
+	isStale bool
 }
 
 type pileKey struct {
@@ -42,6 +44,9 @@ func (s *shelf) put(of *slip, counts bool) {
 
 // reopen is for anything that may let more be read.
 func (s *shelf) reopen() { s.isDue = len(s.piles) > 0 }
+
+// doubt is for a slip that may have been on it. There may be news of those all the time, so it has the logs read only every reloadEvery.
+func (s *shelf) doubt() { s.isStale = len(s.piles) > 0 }
 
 func (s *shelf) has(device string) bool {
 	for key := range s.piles {

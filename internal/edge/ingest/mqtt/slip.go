@@ -168,11 +168,13 @@ func (n *edgeNode) noteRead(h hand, m *incoming) {
 		return
 	}
 	id := m.id()
-	e := n.book.entries[id]
-	if e == nil || e.isRead || e.isOwn && !e.Waits {
+	switch e := n.book.entries[id]; {
+	case e == nil && m.Waits: // The book had no room for it.
+	case e == nil || e.isRead || e.isOwn && !e.Waits:
 		return
+	default:
+		e.tried = h.w.Arrived
 	}
-	e.tried = h.w.Arrived
 	h.w.WhenKept(func() {
 		n.all.with(n.key, n.nodeID, func(n *edgeNode) {
 			n.book.finish(id, false)

@@ -72,6 +72,7 @@ func (n *edgeNode) summarised(w *field.Write, name string) *device {
 
 func (n *edgeNode) deviceOf(w *field.Write, name string, summary []byte) *device {
 	d := newDevice(hand{sparkplug: new(sparkplug)}, turbineOf(w, name, n.Node))
+	d.leg = n.leg(w)
 	for alias, a := range lastBirth(summary).Aliases {
 		if a.Datatype != typeTemplate {
 			m := &declared{name: w.NameOf(a.Sensor), alias: alias, datatype: a.Datatype, isHousekeeping: a.Sensor == nil}

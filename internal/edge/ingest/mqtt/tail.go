@@ -54,7 +54,7 @@ func (n *edgeNode) judgeTail(h hand, name string, d *device) {
 			return
 		}
 		for _, t := range slices.Compact([]sample.Time{n.tail.sent, n.tail.heard}) {
-			h.w.AddDoubt(h.place, part, name, field.Reading{Mode: field.Lost, Time: max(t, was.since), Born: was.since})
+			h.w.AddDoubt(h.place, part, name, field.Reading{Mode: field.Lost, Time: max(t, was.since), Born: was.since, Leg: was.leg})
 		}
 	})
 }

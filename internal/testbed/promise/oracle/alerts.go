@@ -245,6 +245,7 @@ func (m *member) judge(test *plan.Test, e *excursions, clear plan.Clear) (met, b
 func (r *Run) heard(key api.Key) *stream {
 	var all stream
 	var previous []Point
+	var lastInTick ticks
 	read := r.Heard
 	if read == nil {
 		read = func(sensor api.Key) []Point { return r.Read(0, sensor) }
@@ -253,12 +254,31 @@ func (r *Run) heard(key api.Key) *stream {
 		if key.Sensor != 0 && sensor != key {
 			continue
 		}
-		if points := read(sensor); !slices.EqualFunc(points, previous, func(a, b Point) bool { return a.Time == b.Time }) {
+		if points := read(sensor); r.OnlySilent() {
+			lastInTick.note(points, r.Span)
+		} else if !slices.EqualFunc(points, previous, func(a, b Point) bool { return a.Time == b.Time }) {
 			all.points, previous = append(all.points, points...), points
 		}
 	}
+	all.points = append(all.points, slices.DeleteFunc(lastInTick, func(p Point) bool { return p.Time == 0 })...)
 	slices.SortFunc(all.points, func(a, b Point) int { return int(a.Time - b.Time) })
 	return &all
+}
+
+// ticks has the last sample up to each tick of a span, since the tick before. A rule that tests
+// only for silence is judged on ticks, and can't tell those from a turbine's millions.
+type ticks []Point
+
+func (last *ticks) note(points []Point, span sample.Span) {
+	first := span.From / tick
+	if *last == nil {
+		*last = make(ticks, max(0, span.To/tick-first+1))
+	}
+	for _, p := range points {
+		if i := max(0, int((p.Time+tick-1)/tick-first)); i < len(*last) {
+			(*last)[i].Time = max((*last)[i].Time, p.Time)
+		}
+	}
 }
 
 func (r *Run) episodes(key api.Key, sides []*Run) (alerts []Alert) {

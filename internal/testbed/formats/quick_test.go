@@ -1,0 +1,12 @@
+package formats
+
+import (
+	"testing"
+
+	"github.com/windsnap/windsnap/internal/base/quick"
+)
+
+func TestMain(m *testing.M) {
+	quick.Without("TestNewFormatsWaitUntilAnUpgradeIsFinal")
+	m.Run()
+}

@@ -1,0 +1,13 @@
+# seed-63100032: an alert is late if a clock steps back as an edge restarts
+
+**Found by** a sweep of 40 seeds with changes of settings. It fails in 3 orders of 6, by 0.2 to 0.5 s. Every answer is right.
+
+**How it shows.** A gateway on MQTT sends once a second. Its clock steps back by 10 s, and 1.1 s later its edge restarts for new settings.
+An anomaly in its next message is shown at once, provisional and 10 s too early. At its right time it is shown 2.5 s after the sample.
+
+**Cause,** as far as the logs show it. The step is believed only after two live messages 2 s apart, and that wait seems to begin again on the gateway's next edge. This was not traced.
+
+Seed 92000517 is alike, with an edge that is cut off from another 2.3 s after the step. There the wait does not begin again: the lane's next primary gives its watch the earlier messages too.
+But the cut delays the deciding message until 28.5 s. The watch has the step at 29.0 s, and the alert moves only at 30.6 s, which is 0.1 s late. That last wait was not traced.
+
+**Open.** The seed is its test.

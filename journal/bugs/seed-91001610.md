@@ -1,0 +1,10 @@
+# seed-91001610: alerts resume just late after a blackout in which two edges have failed
+
+**Found by** a sweep of new seeds. It fails in 1 order of 11, by 1 or 2 ms. Every answer is right.
+
+**How it shows.** Of five edges, one comes back from a blackout deaf and another mute. One turbine's alerts are shown 3.16 s after the power's return, where 3 s are promised.
+
+**Cause,** as far as the logs show it. The waits add up: 1.45 s until an edge leads, 1.47 s more until the view leaves the two out, and 0.24 s for a gateway to change its edge and send again.
+The last leader is the deaf one. A leader waits 0.7 s before it drops several edges (`manyPatience`). The rest of the view's wait was not traced: a sixth edge is admitted just then.
+
+**Open.** A story with only the blackout and those two faults was on time in 12 runs, so the seed is its test.
