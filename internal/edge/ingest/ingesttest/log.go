@@ -147,17 +147,18 @@ func (l *Log) acknowledge() {
 }
 
 // Gather implements field.Sink. As an edge's log does, it also gives the changes from before the span.
-func (l *Log) Gather(_ context.Context, q log.Query) []log.Entry {
+func (l *Log) Gather(ctx context.Context, q log.Query) []log.Entry {
+	entries, _ := l.GatherWhole(ctx, q)
+	return entries
+}
+
+// GatherWhole implements field.Sink. Both results go by one look at Away, which a test may change meanwhile.
+func (l *Log) GatherWhole(_ context.Context, q log.Query) ([]log.Entry, bool) {
 	away := l.Away.Load()
 	return slices.DeleteFunc(l.Entries(q.Turbine), func(e log.Entry) bool {
 		mayHold := e.Flags&log.Changes != 0 && e.Span.To <= q.Span.From
 		return !e.Kinds.Meets(q.Kinds) || e.Span.Clip(q.Span).Empty() && !mayHold || away != nil && (*away)(&e)
-	})
-}
-
-// GatherWhole implements field.Sink.
-func (l *Log) GatherWhole(ctx context.Context, q log.Query) ([]log.Entry, bool) {
-	return l.Gather(ctx, q), l.Away.Load() == nil
+	}), away == nil
 }
 
 // Local implements field.Sink.
