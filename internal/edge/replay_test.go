@@ -22,7 +22,7 @@ type kept struct {
 }
 
 func TestEntriesOfAnEarlierReleaseGiveTheSameDecisions(t *testing.T) {
-	for _, release := range []string{"0.4.0", "0.5.0"} {
+	for _, release := range []string{"0.4.0", "0.5.0", "0.6.0"} {
 		files := must.Get(filepath.Glob("testdata/ledgers-" + release + "/*.gz"))
 		if len(files) == 0 {
 			t.Fatal("there are no ledgers of", release)

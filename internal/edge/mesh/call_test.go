@@ -41,3 +41,26 @@ func TestACallFailsSoonIfThePeerDropsItsReply(t *testing.T) {
 		}
 	})
 }
+
+// So an edge can tell that a fellow runs an earlier release.
+func TestACallThatAnEdgeLacksSaysSo(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		ctx, cancel := context.WithCancel(t.Context())
+		var work sync.WaitGroup
+		defer work.Wait()
+		defer cancel()
+		world := memnet.New(1)
+		start := func(name string, kind Kind) *Method[int, int] {
+			m := New(name, 1, world.Host(name, trust.Identity{Role: trust.Edge, Farm: 1, Name: name}), slog.New(slog.DiscardHandler))
+			echo := NewMethod(m, kind, func(_ context.Context, n int) (int, error) { return n, nil })
+			work.Go(func() { m.Run(ctx, func() map[string]string { return map[string]string{"a": "a", "b": "b"} }) })
+			return echo
+		}
+		newer := start("a", Knows)
+		start("b", SourceFetch)
+		time.Sleep(time.Second)
+		if _, err := newer.Call(ctx, "b", 7); !errors.Is(err, ErrUnknownCall) {
+			t.Errorf("it gave %v", err)
+		}
+	})
+}

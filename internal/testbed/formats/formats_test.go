@@ -14,7 +14,9 @@ var release = flag.String("release", "", "keep today's formats as those of this 
 
 // heldBack has the start of each line that is new since the last release. With it goes the test which shows that an edge
 // neither writes nor sends it before its upgrade is final, or why going back loses nothing by it. A release empties this.
-var heldBack = map[string]string{}
+var heldBack = map[string]string{
+	"edge/mesh.Knows = ": "it is not stored, and an edge that lacks it answers with mesh.ErrUnknownCall: TestACallThatAnEdgeLacksSaysSo",
+}
 
 const released = "testdata/released.txt"
 
