@@ -60,8 +60,18 @@ func (h *host) background(cmd *exec.Cmd) {
 		h.Fatal(err)
 	}
 	h.Cleanup(func() {
+		wasEnded := cmd.ProcessState != nil // By the test, which has waited for it.
 		_ = cmd.Process.Kill()
-		if _ = cmd.Wait(); h.Failed() && cmd == h.service {
+		if _ = cmd.Wait(); !wasEnded && cmd.ProcessState.Exited() {
+			h.Errorf("%v ended by itself: %v", cmd.Args, cmd.ProcessState)
+		}
+		if cmd != h.service {
+			return
+		}
+		if h.logged("panic: ") || h.logged("fatal error: ") { // Its launcher may have started it again.
+			h.Errorf("%s crashed", h.name)
+		}
+		if h.Failed() {
 			h.Logf("%s:\n%s", h.name, must.Get(os.ReadFile(log.Name())))
 		}
 	})

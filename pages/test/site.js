@@ -72,6 +72,8 @@ export async function up({ fleet = "", dir }) {
     }
   };
   const stop = async () => {
+    // It ends when any node does. The logs then stay.
+    if ((child.exitCode ?? child.signalCode) !== null) throw new Error(`windsnap up ended by itself: its logs are in ${folder}`);
     child.kill("SIGINT");
     try {
       await within(30, "windsnap up to stop", exited);
