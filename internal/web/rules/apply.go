@@ -50,7 +50,7 @@ func (s *Server) ApplyRules(c *serve.Call) (any, error) {
 		if out.Changes, err = s.describeChanges(c, config, changes); err != nil {
 			return err
 		}
-		return s.passOnWebhooks(c, config, e)
+		return s.passOnWebhooks(c, config, e, true)
 	})
 	if err == nil && !req.DryRun && changes != nil {
 		s.Audit(c, "applied %s: the rules' history has each", api.Count(len(changes), "change"))

@@ -11,14 +11,15 @@ import (
 	"github.com/windsnap/windsnap/internal/web/serve"
 )
 
-// passOnWebhooks gives a removed rule's webhooks to the rules that an edit adds in its place. It comes before the edit, so that they miss no alert.
-func (s *Server) passOnWebhooks(c *serve.Call, config *records.Config, e *model.Edit) error {
+// passOnWebhooks gives a removed rule's webhooks to the rules that take its place by an edit. It comes before the edit, so that they miss no alert.
+// In a batch, which is a whole file of rules, one that reads the same sensors counts too.
+func (s *Server) passOnWebhooks(c *serve.Call, config *records.Config, e *model.Edit, isBatch bool) error {
 	policy, isChanged := s.HQ.Policy(), false
 	policy.Version, policy.Webhooks = policy.Version+1, slices.Clone(policy.Webhooks)
 	for i := range policy.Webhooks {
 		hook := &policy.Webhooks[i]
 		for _, id := range hook.Rules {
-			heirs, err := s.heirsOf(c, id, config, e)
+			heirs, err := s.heirsOf(c, id, config, e, isBatch)
 			if err != nil {
 				return err
 			}
@@ -33,36 +34,40 @@ func (s *Server) passOnWebhooks(c *serve.Call, config *records.Config, e *model.
 	return s.HQ.SetPolicy(c.Context(), policy)
 }
 
-// heirsOf returns the added rules with a removed one's name or text. If the same edit removes it, those that read the same sensors count too.
-// If it adds none of those, it returns such rules in force that are newer, and as severe.
-func (s *Server) heirsOf(c *serve.Call, id int, config *records.Config, e *model.Edit) (heirs []int, _ error) {
+// heirsOf returns the rules that an edit gives a removed one's text, or a name that it has had. If the same edit removes it, and gives those to
+// no rule, it returns the newer rules in force that have them.
+func (s *Server) heirsOf(c *serve.Call, id int, config *records.Config, e *model.Edit, isBatch bool) (heirs []int, _ error) {
 	isRemoved := func(id int) bool {
 		return slices.ContainsFunc(e.Rules, func(change model.RuleChange) bool { return change.Rule.ID == id && change.What == model.RuleRemoved })
 	}
-	old := serve.RuleIn(config, id)
-	isInForce := old != nil
-	if !isInForce {
-		history, err := s.HQ.RuleHistory(c.Context(), id)
-		if err != nil || len(history) == 0 {
-			return nil, err
-		}
-		old = &history[len(history)-1].Rule
-	} else if !isRemoved(id) {
+	isInForce := serve.RuleIn(config, id) != nil
+	if isInForce && !isRemoved(id) {
 		return nil, nil
 	}
-	isAlike := func(rule *records.Rule) bool {
-		return catalog.Fold(rule.Name) == catalog.Fold(old.Name) || rule.Text == old.Text || isInForce && reflect.DeepEqual(rule.Plan.Read, old.Plan.Read)
+	history, err := s.HQ.RuleHistory(c.Context(), id)
+	if err != nil || len(history) == 0 {
+		return nil, err
+	}
+	old := &history[len(history)-1].Rule
+	isSame := func(rule *records.Rule) bool {
+		hadName := func(past model.RuleChange) bool { return catalog.Fold(past.Rule.Name) == catalog.Fold(rule.Name) }
+		return rule != nil && (rule.Text == old.Text || slices.ContainsFunc(history, hadName))
+	}
+	readsSame := func(rule *records.Rule) bool {
+		return isBatch && isInForce && reflect.DeepEqual(rule.Plan.Read, old.Plan.Read)
 	}
 	for _, change := range e.Rules {
-		if change.What == model.RuleAdded && isAlike(&change.Rule) {
-			heirs = append(heirs, change.Rule.ID)
+		rule := &change.Rule
+		becomesSame := change.What != model.RuleRemoved && isSame(rule) && !isSame(serve.RuleIn(config, rule.ID))
+		if becomesSame || change.What == model.RuleAdded && readsSame(rule) {
+			heirs = append(heirs, rule.ID)
 		}
 	}
 	if heirs != nil || !isInForce {
 		return heirs, nil
 	}
 	for _, rule := range config.Rules { // Its heir may have been added first.
-		if rule.ID > id && !isRemoved(rule.ID) && !rule.Test && isAlike(&rule) && highestSeverity(&rule) >= highestSeverity(old) {
+		if rule.ID > id && !isRemoved(rule.ID) && !rule.Test && (isSame(&rule) || readsSame(&rule) && highestSeverity(&rule) >= highestSeverity(old)) {
 			heirs = append(heirs, rule.ID)
 		}
 	}

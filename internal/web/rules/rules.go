@@ -106,8 +106,11 @@ func (s *Server) saveRule(c *serve.Call, fill func(*records.Config, *model.Edit)
 	var changes []model.RuleChange
 	err := s.Edit(c, func(config *records.Config, e *model.Edit) error {
 		err := fill(config, e)
-		if changes = e.Rules; err != nil || changes == nil || changes[0].What == model.RuleRemoved {
+		if changes = e.Rules; err != nil || changes == nil {
 			return err
+		}
+		if changes[0].What == model.RuleRemoved {
+			return s.passOnWebhooks(c, config, e, false)
 		}
 		rule := &changes[0].Rule
 		if len(config.Rules) >= maxRules && serve.RuleIn(config, rule.ID) == nil {
@@ -119,7 +122,7 @@ func (s *Server) saveRule(c *serve.Call, fill func(*records.Config, *model.Edit)
 		if err := s.admitRules(config, e, nil); err != nil {
 			return err
 		}
-		return s.passOnWebhooks(c, config, e)
+		return s.passOnWebhooks(c, config, e, false)
 	})
 	if err == nil && changes != nil {
 		rule, trial := &changes[0].Rule, ""
