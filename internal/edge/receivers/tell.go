@@ -10,6 +10,7 @@ import (
 
 	"github.com/windsnap/windsnap/api"
 	"github.com/windsnap/windsnap/internal/base/must"
+	"github.com/windsnap/windsnap/internal/sample"
 	"github.com/windsnap/windsnap/internal/snapshot/records"
 	"github.com/windsnap/windsnap/internal/web/notify"
 )
@@ -24,7 +25,13 @@ func (r *receiver) tellAll(ctx context.Context, due news) (refused error) {
 	for _, id := range slices.Concat(r.aside...) {
 		delete(fresh, id)
 	}
-	groups, tries := append([][]records.AlertID{slices.Collect(maps.Keys(fresh))}, r.aside...), 0
+	happened := func(id records.AlertID) sample.Time {
+		if isWithdrawn(due[id]) {
+			return due[id].Cleared
+		}
+		return due[id].Raised
+	}
+	groups, tries := append(notify.Loads(slices.Collect(maps.Keys(fresh)), happened), r.aside...), 0
 	r.aside = nil
 	for i, group := range groups {
 		if tries >= triesPerLook {

@@ -1,6 +1,7 @@
 package hook
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"log/slog"
@@ -19,7 +20,7 @@ import (
 
 const (
 	// A message is made once no event has come for quiet, or gatherLimit after its first.
-	quiet, gatherLimit = sample.Second, 10 * sample.Second
+	quiet, gatherLimit = notify.FloodGap, notify.LongestFlood
 	// eventsPerMessage bounds the batches of alerts that one message gathers.
 	eventsPerMessage = 4096
 	// giveUp is how long an event is worth delivering, unless its alert still needs somebody.
@@ -150,12 +151,12 @@ func (s *server) advance(ctx context.Context) (pause time.Duration, done bool, e
 	return 0, false, err
 }
 
-// gather moves the waiting events of the oldest one's type into a message.
+// gather moves waiting events of the oldest one's type into a message, as many as notify.Load lets share one.
 // None overtakes an earlier event of its incident or of one of its alerts, and each change of a link is a message of its own.
 func (c *Config) gather(b *archive.Batch, hookID string) (pause time.Duration, done bool, err error) {
-	var first, last event
-	var ids []records.AlertID
-	var turns int
+	var first event
+	var taken []index.Record[event]
+	var load notify.Load
 	var failed error
 	var passedIncident bool
 	passed := map[records.AlertID]bool{}
@@ -170,19 +171,25 @@ func (c *Config) gather(b *archive.Batch, hookID string) (pause time.Duration, d
 		}
 		overtakes := passedIncident || slices.ContainsFunc(e.Alerts, func(id records.AlertID) bool { return passed[id] })
 		switch {
-		case e.Type == first.Type && e.Repeat == first.Repeat && e.IsReminder == first.IsReminder && e.Incident == first.Incident && !overtakes && (e.Farm == 0 || len(b.Delete) == 0):
-			last, ids, turns = e, append(ids, e.Alerts...), turns+e.Turns
-			b.Delete = append(b.Delete, slices.Clone(key))
+		case e.Type == first.Type && e.Repeat == first.Repeat && e.IsReminder == first.IsReminder && e.Incident == first.Incident && !overtakes && (e.Farm == 0 || taken == nil):
+			taken = append(taken, index.Record[event]{Key: slices.Clone(key), Value: &e})
+			return load.Add(cmp.Or(e.Came, e.At), e.Alerts...) && len(taken) < eventsPerMessage
 		default:
 			passedIncident = passedIncident || e.Incident.ID != "" && e.Incident.ID == first.Incident.ID
 			for _, id := range e.Alerts {
 				passed[id] = true
 			}
 		}
-		return len(b.Delete) < eventsPerMessage
+		return true
 	})
 	if err = errors.Join(err, failed); err != nil || first.Type == "" {
 		return 0, err == nil, err
+	}
+	var last event
+	for _, stored := range taken[:load.Len()] {
+		e := *stored.Value
+		e.Alerts, e.Turns = append(last.Alerts, e.Alerts...), last.Turns+e.Turns
+		last, b.Delete = e, append(b.Delete, stored.Key)
 	}
 	if wait := min(last.At+quiet, first.At+gatherLimit) - sample.Now(); wait > 0 {
 		return time.Duration(min(wait, quiet)), false, nil
@@ -190,7 +197,6 @@ func (c *Config) gather(b *archive.Batch, hookID string) (pause time.Duration, d
 	if isDropped, err := c.dropUntried(b, hookID, first); isDropped || err != nil {
 		return 0, false, err
 	}
-	last.Alerts, last.Turns = ids, turns
 	message, err := c.compose(hookID, last)
 	if message != nil {
 		index.Set(b, index.HookPosts.Named(hookID), message)

@@ -110,7 +110,8 @@ func (c *Config) isDown(link *incident) (bool, error) {
 	return since.Value != nil && *since.Value == link.Since, err
 }
 
-func (c *Config) open(b *archive.Batch, hook model.Webhook, in *incident, now sample.Time) error {
+// open tells of a new incident, whose alerts reached headquarters at some times.
+func (c *Config) open(b *archive.Batch, hook model.Webhook, in *incident, now sample.Time, came map[records.AlertID]sample.Time) error {
 	news := in.Alerts
 	if staysOpen(hook) && news != nil {
 		if err := c.freeName(b, hook, in, now); err != nil {
@@ -118,7 +119,11 @@ func (c *Config) open(b *archive.Batch, hook model.Webhook, in *incident, now sa
 		}
 	}
 	in.Opened, in.Told, in.Unheard = now, now, hook.IsPager()
-	in.ring(b, hook, news)
+	if hook.IsPager() || news == nil {
+		in.ring(b, hook, news)
+	} else {
+		in.event(hook, api.HookAlertRaised).storeAsTheyCame(b, hook, news, came)
+	}
 	in.store(b, hook)
 	return nil
 }
@@ -138,15 +143,21 @@ func (in *incident) ring(b *archive.Batch, hook model.Webhook, ids []records.Ale
 	in.tell(b, hook, api.HookAlertRaised, ids)
 }
 
-// tell queues an event of the time Told. Only a pager's are kept apart from those of other incidents.
-func (in *incident) tell(b *archive.Batch, hook model.Webhook, kind string, ids []records.AlertID) {
-	e := event{Type: kind, At: in.Told, Alerts: ids, Turns: int(in.Told / sample.Second), Repeat: in.Repeat && in.Told == in.Opened}
+// event returns one of the time Told. Only a pager's are kept apart from those of other incidents.
+func (in *incident) event(hook model.Webhook, kind string) event {
+	e := event{Type: kind, At: in.Told, Turns: int(in.Told / sample.Second), Repeat: in.Repeat && in.Told == in.Opened}
 	if hook.IsPager() {
 		e.Incident = api.Incident{ID: in.ID, Farm: in.Farm, Severity: in.Severity.String()}
 		e.Opens = in.Told == in.Opened && (kind == api.HookAlertRaised || kind == api.HookLinkLost)
 	} else {
 		e.IsReminder = in.Told != in.Opened && (kind == api.HookAlertRaised || kind == api.HookLinkLost)
 	}
+	return e
+}
+
+func (in *incident) tell(b *archive.Batch, hook model.Webhook, kind string, ids []records.AlertID) {
+	e := in.event(hook, kind)
+	e.Alerts = ids
 	if in.Alerts == nil {
 		e.Farm, e.Since = in.Farm, in.Since
 		e.store(b, hook, uint64(in.Farm))

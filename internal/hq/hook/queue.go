@@ -24,6 +24,7 @@
 package hook
 
 import (
+	"maps"
 	"slices"
 
 	"github.com/windsnap/windsnap/api"
@@ -51,7 +52,7 @@ type event struct {
 	Opens bool `cbor:",omitempty"`
 	// WasPaged says of alerts that wait under a shelf that the webhook has heard of them, and is owed their end.
 	WasPaged bool `cbor:",omitempty"`
-	// Came is when a wait for an acknowledgement began, so that it can follow a change of its length.
+	// Came is when its alerts reached headquarters, if they have waited since. So a wait can follow a change of its length, and what has waited is no flood.
 	Came sample.Time `cbor:",omitempty"`
 }
 
@@ -60,10 +61,22 @@ func eventsOf(hookID string) []byte { return index.HookEvents.Named(hookID + "/"
 // Audience is whom events are queued for.
 type Audience []model.Webhook
 
-// store adds the event to a webhook's queues. The number tells it from others of the same moment.
-func (e event) store(b *archive.Batch, hook model.Webhook, number uint64) {
+// store adds the event to a webhook's queues. The numbers tell it from others of the same moment, and order those.
+func (e event) store(b *archive.Batch, hook model.Webhook, numbers ...uint64) {
 	for _, lane := range lanesOf(hook) {
-		index.Set(b, append(eventsOf(lane.ID), index.HookEvents.Named(e.Type+e.Incident.ID, uint64(e.At), number)...), e)
+		index.Set(b, append(eventsOf(lane.ID), index.HookEvents.Named(e.Type+e.Incident.ID, append([]uint64{uint64(e.At)}, numbers...)...)...), e)
+	}
+}
+
+// storeAsTheyCame stores the event for alerts that have waited, once for each time at which some reached headquarters.
+func (e event) storeAsTheyCame(b *archive.Batch, hook model.Webhook, ids []records.AlertID, came map[records.AlertID]sample.Time) {
+	byCame := map[sample.Time][]records.AlertID{}
+	for _, id := range ids {
+		byCame[came[id]] = append(byCame[came[id]], id)
+	}
+	for _, e.Came = range slices.Sorted(maps.Keys(byCame)) {
+		e.Alerts = byCame[e.Came]
+		e.store(b, hook, uint64(e.Came), e.number())
 	}
 }
 

@@ -104,21 +104,25 @@ func (c *Config) openIncidents(b *archive.Batch, hook model.Webhook) error {
 		lost := incident{ID: incidentID(hook, linkSubject(e.Farm), now), Farm: e.Farm, Since: e.Since, Severity: plan.Alert}
 		isDown, err := c.isDown(&lost)
 		if isDown {
-			err = c.open(b, hook, &lost, now)
+			err = c.open(b, hook, &lost, now, nil)
 		}
 		if err != nil {
 			return err
 		}
 	}
 	var ringing, answered []*records.Alert
+	came := map[records.AlertID]sample.Time{}
 	for _, wasPaged := range []bool{false, true} {
 		alerts, err := c.sort(slices.DeleteFunc(slices.Sorted(maps.Keys(isNews)), func(id records.AlertID) bool { return isNews[id] == wasPaged }))
 		if err != nil {
 			return err
 		}
 		alerts.putOffShelved(b, hook, now, wasPaged)
-		for _, row := range alerts.rows { // Their wait may be from a backup, and have ended once before.
-			CloseLost(b, Audience{hook}, row, c.Restored())
+		for id, row := range alerts.rows {
+			if row != nil {
+				came[id] = row.Received
+			}
+			CloseLost(b, Audience{hook}, row, c.Restored()) // Their wait may be from a backup, and have ended once before.
 		}
 		if ringing = append(ringing, alerts.that(unanswered, endedUnseen)...); wasPaged {
 			answered = alerts.that(acked, ended, withdrawn)
@@ -126,7 +130,7 @@ func (c *Config) openIncidents(b *archive.Batch, hook model.Webhook) error {
 	}
 	for _, in := range incidentsByFarm(hook, ringing, now) {
 		in.Repeat = slices.ContainsFunc(in.Alerts, func(id records.AlertID) bool { return isRepeat[id] })
-		if err := c.open(b, hook, in, now); err != nil {
+		if err := c.open(b, hook, in, now, came); err != nil {
 			return err
 		}
 	}

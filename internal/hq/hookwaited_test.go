@@ -1,0 +1,40 @@
+package hq_test
+
+import (
+	"net/http"
+	"testing"
+	"time"
+
+	"github.com/windsnap/windsnap/internal/base/must"
+	"github.com/windsnap/windsnap/internal/web/model"
+)
+
+// raiseApart raises alerts that are no flood.
+func (c *onCall) raiseApart(n int) {
+	for range n {
+		c.raise(1)
+		c.f.wait(2 * time.Second)
+	}
+}
+
+func TestAlertsThatWaitedOutAnOutageAreAllNamedAndAFloodStaysOneMessage(t *testing.T) {
+	inBubble(t, 3, 1, func(r *rig) {
+		c := r.onCall(model.Webhook{})
+		c.hooks = moved{c, http.StatusServiceUnavailable}
+		c.raiseApart(26)
+		c.raise(30)
+		c.f.wait(2 * time.Second)
+		c.raiseApart(2)
+		c.editHook(func(w *model.Webhook) { w.URL = newAddress })
+		c.hears(5*time.Second, "alert_raised 1, alert_raised 20, alert_raised 5, alert_raised 30, alert_raised 2")
+	})
+}
+
+func TestAlertsThatWaitedForTheHoursAreAllNamed(t *testing.T) {
+	inBubble(t, 3, 1, func(r *rig) {
+		now := time.Now().UTC()
+		c := r.onCall(model.Webhook{Hours: must.Get(model.ParseHours(now.Add(3*time.Minute).Format("15:04-")+now.Add(time.Hour).Format("15:04"), "UTC"))})
+		c.raiseApart(26)
+		c.hears(3*time.Minute, "alert_raised 20, alert_raised 6")
+	})
+}
