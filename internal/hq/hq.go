@@ -222,6 +222,9 @@ func (h *HQ) write(ctx context.Context, b *archive.Batch) error {
 	}
 	ctx, cancel := context.WithTimeout(ctx, writeLimit)
 	defer cancel()
+	if admission, isRequest := model.AdmissionOf(ctx); isRequest {
+		return h.writeAdmitted(ctx, b, admission)
+	}
 	_, err := h.archive.Write(ctx, b)
 	return err
 }

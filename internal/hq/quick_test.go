@@ -24,6 +24,7 @@ func TestMain(m *testing.M) {
 		"TestALinksIncidentThatARestoreLostIsResolved",
 		"TestALostLinkIsToldOnceThroughAFailover",
 		"TestAMachineThatFallsBehindRefusesUntilItHasCaughtUp",
+		"TestNoChangeFollowsTheEndOfItsMakersAccess",
 		"TestANewEscalationPagesForALinkThatIsStillLost",
 		"TestANewEscalationWaitsFromWhenEachAlertCame",
 		"TestANewMachineIsReadyOnlyOnceItHasAVote",

@@ -15,6 +15,7 @@ import (
 	"github.com/windsnap/windsnap/internal/trend"
 	"github.com/windsnap/windsnap/internal/trend/share"
 	"github.com/windsnap/windsnap/internal/trend/store"
+	"github.com/windsnap/windsnap/internal/web/model"
 	"github.com/windsnap/windsnap/internal/web/serve"
 )
 
@@ -119,6 +120,9 @@ func (h *HQ) ImportTrends(ctx context.Context, farm int, values []trend.Value) (
 	}
 	rows, measured, err := h.trends.WithImported(ctx, farm, values)
 	if err != nil {
+		return 0, err
+	}
+	if err := model.Readmit(ctx); err != nil { // Trends don't pass through the archive.
 		return 0, err
 	}
 	chunks := trend.Chunks(rows)

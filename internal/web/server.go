@@ -49,7 +49,7 @@ type Server struct {
 func newServer(core *serve.Core, accounts *signin.Server) *Server {
 	s := &Server{Core: core, signin: accounts, rules: rules.New(core)}
 	s.enrolment = enrolment.New(core, s.signin, s.rules)
-	s.alerts = alerts.New(core, s.signin)
+	s.alerts = alerts.New(core)
 	s.samples = samples.New(core, s.alerts)
 	s.cases = cases.New(core, accounts.Core, s.alerts, s.samples)
 	return s

@@ -17,17 +17,22 @@ func firstConfig() *records.Config {
 	return &records.Config{Version: firstVersion, Catalog: catalog.Reference(0, 0)}
 }
 
+// IsLatest is the condition that no edit has followed a configuration.
+func IsLatest(config *records.Config) archive.Condition {
+	if config.Version == firstVersion {
+		return archive.Condition{Key: ConfigVersion.Key(), Absent: true}
+	}
+	return archive.Condition{Key: ConfigVersion.Key(), Value: records.Marshal(config.Version)}
+}
+
 // PutEdit adds an edit to a batch, on condition that config is still the latest.
 func PutEdit(b *archive.Batch, config *records.Config, e model.Edit, version int) {
-	key := ConfigVersion.Key()
-	latest := archive.Condition{Key: key, Value: records.Marshal(config.Version)}
-	Set(b, key, version)
+	Set(b, ConfigVersion.Key(), version)
 	if e.Access != nil {
 		Set(b, Access.Key(), e.Access)
 	}
 	if config.Version == firstVersion {
 		first := firstConfig()
-		latest = archive.Condition{Key: key, Absent: true}
 		Set(b, Catalogs.Key(uint64(first.Catalog.Version)), first.Catalog)
 	}
 	if e.Catalog != nil {
@@ -44,7 +49,7 @@ func PutEdit(b *archive.Batch, config *records.Config, e model.Edit, version int
 		before[change.Rule.ID] = &change.Rule
 		Set(b, Rules.Key(uint64(change.Rule.ID), uint64(change.Rule.Version)), change)
 	}
-	b.If = append(b.If, latest)
+	b.If = append(b.If, IsLatest(config))
 }
 
 // Advance returns the configuration after some of the records that PutEdit writes. They may

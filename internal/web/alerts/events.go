@@ -3,7 +3,6 @@ package alerts
 import (
 	"bytes"
 	"cmp"
-	"context"
 	"errors"
 	"fmt"
 	"net/http"
@@ -11,7 +10,6 @@ import (
 	"time"
 
 	"github.com/windsnap/windsnap/api"
-	"github.com/windsnap/windsnap/internal/base/chans"
 	"github.com/windsnap/windsnap/internal/sample"
 	"github.com/windsnap/windsnap/internal/snapshot/records"
 	"github.com/windsnap/windsnap/internal/web/model"
@@ -68,12 +66,6 @@ func (s *Server) Feed(c *serve.Call) error {
 
 // follow sends the feed until the listener goes or must start again.
 func (l *listener) follow() {
-	ctx, cancel := context.WithCancel(l.Context())
-	defer cancel()
-	l.Work.Go(func() {
-		defer cancel()
-		l.awaitRefusal(ctx)
-	})
 	ticker := time.NewTicker(heartbeat)
 	defer ticker.Stop()
 	for beatDue := true; ; {
@@ -94,20 +86,10 @@ func (l *listener) follow() {
 		}
 		select {
 		case <-wake:
-		case <-ctx.Done():
+		case <-l.Context().Done():
 			return
 		case <-ticker.C:
 			beatDue = true
-		}
-	}
-}
-
-// awaitRefusal returns once the listener's token is revoked, its session has ended or the machine is behind.
-// Finding that out may wait for the company's provider, which no alert must.
-func (l *listener) awaitRefusal(ctx context.Context) {
-	for chans.Sleep(ctx, heartbeat) {
-		if account, err := l.signin.Admit(l.Request); err != nil || !slices.Equal(account.Farms, l.Visible) {
-			return
 		}
 	}
 }

@@ -3,17 +3,15 @@ package alerts
 
 import (
 	"github.com/windsnap/windsnap/internal/web/serve"
-	"github.com/windsnap/windsnap/internal/web/signin"
 )
 
 // Server answers this package's routes.
 type Server struct {
 	*serve.Core
-	signin *signin.Server
 	shared sharedSlices
 }
 
 // New returns one machine's Server.
-func New(core *serve.Core, signin *signin.Server) *Server {
-	return &Server{Core: core, signin: signin}
+func New(core *serve.Core) *Server {
+	return &Server{Core: core}
 }

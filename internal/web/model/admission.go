@@ -17,17 +17,31 @@ type Starter interface {
 	IsNew(a *Alert) bool
 }
 
-type admissionKey struct{}
-
-// WithAdmission returns a context in which Readmit calls check.
-func WithAdmission(ctx context.Context, check func() error) context.Context {
-	return context.WithValue(ctx, admissionKey{}, check)
+// Admission is how a request was let in. A Backend checks it again as it commits the request's change.
+type Admission struct {
+	// Check refuses if the accounts as they are now don't allow the request.
+	Check func() error
+	// Session is the key of the Record that signs the caller in, or "" for a token.
+	Session string
 }
 
-// Readmit refuses if the context is a request's, and the accounts as they are now don't allow that.
+type admissionKey struct{}
+
+// WithAdmission returns a context in which AdmissionOf finds one.
+func WithAdmission(ctx context.Context, a Admission) context.Context {
+	return context.WithValue(ctx, admissionKey{}, a)
+}
+
+// AdmissionOf reports false unless the context is that of a request that needs signing in.
+func AdmissionOf(ctx context.Context) (Admission, bool) {
+	a, ok := ctx.Value(admissionKey{}).(Admission)
+	return a, ok
+}
+
+// Readmit makes the check of a context's Admission, if it has one.
 func Readmit(ctx context.Context) error {
-	if check, ok := ctx.Value(admissionKey{}).(func() error); ok {
-		return check()
+	if a, ok := AdmissionOf(ctx); ok {
+		return a.Check()
 	}
 	return nil
 }

@@ -4,6 +4,8 @@ import (
 	"bufio"
 	"io"
 	"net/http"
+
+	"github.com/windsnap/windsnap/internal/web/model"
 )
 
 // AwaitBody asks for a body that its sender holds back, also if the handler needs none. If that doesn't come,
@@ -17,6 +19,10 @@ func (s *Core) AwaitBody(next http.Handler) http.Handler {
 		body := bufio.NewReader(r.Body)
 		if _, err := body.Peek(1); err != nil {
 			s.Fail(w, r, BadRequest("the request's body did not come"))
+			return
+		}
+		if err := model.Readmit(r.Context()); err != nil {
+			s.Fail(w, r, err)
 			return
 		}
 		r = r.WithContext(r.Context())

@@ -1,6 +1,7 @@
 package serve
 
 import (
+	"cmp"
 	"context"
 	"encoding/json"
 	"errors"
@@ -109,6 +110,9 @@ func (c *Call) Write(p []byte) (written int, err error) {
 	const part = 128 << 10
 	c.Started = true
 	for bytes := range slices.Chunk(p, part) {
+		if err := whyEnded(c.Request); err != nil {
+			return written, err
+		}
 		// Only a ResponseWriter without a connection has no deadline, and it never blocks.
 		_ = http.NewResponseController(c.W).SetWriteDeadline(time.Now().Add(writeTimeout))
 		n, err := c.W.Write(bytes)
@@ -142,7 +146,10 @@ func (c *Call) ReadUpTo(limit int64, into any) error {
 	case d.More():
 		return BadRequest("the request has more than one JSON object")
 	}
-	return c.stillWanted() // A hang-up can only come behind the whole body.
+	if err := c.stillWanted(); err != nil { // A hang-up can only come behind the whole body.
+		return err
+	}
+	return model.Readmit(c.Context()) // The body may have been long in coming.
 }
 
 // Address is the caller's network address, without the port.
@@ -191,6 +198,7 @@ func Unavailable(format string, args ...any) *api.Error {
 
 // Fail answers with an error.
 func (s *Core) Fail(w http.ResponseWriter, r *http.Request, err error) {
+	err = cmp.Or(whyEnded(r), err)
 	answer, ok := errors.AsType[*api.Error](err)
 	switch {
 	case ok:
@@ -216,6 +224,9 @@ func (s *Core) Fail(w http.ResponseWriter, r *http.Request, err error) {
 	// A machine that is behind can't know that something doesn't exist, and sends the caller on to another.
 	if behind := s.Backend.Ready(); behind != nil && answer.Code == api.CodeNotFound && r.Pattern != AnyOtherPath {
 		answer = Unavailable("%s may be behind (%s), and as far as it knows, %s", s.Node.Name, behind, answer.Message)
+	}
+	if answer.Status == http.StatusUnauthorized {
+		w.Header().Set("WWW-Authenticate", `Bearer realm="windsnap"`)
 	}
 	w.Header().Del("Content-Disposition")
 	w.Header().Set("Content-Type", "application/json")

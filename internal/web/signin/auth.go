@@ -19,42 +19,46 @@ func (s *Server) Require(role api.Role, next http.Handler) http.Handler {
 	if role == Public {
 		return next
 	}
+	next = s.WhileAdmitted(next)
 	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		account, err := s.admitAs(role, r)
 		if err != nil {
-			w.Header().Set("WWW-Authenticate", `Bearer realm="windsnap"`)
 			s.Fail(w, r, err)
 			return
 		}
 		if problem := s.Problem(); problem != "" {
 			w.Header().Set(api.ProblemHeader, problem)
 		}
-		ctx := model.WithAdmission(r.Context(), func() error {
+		ctx := model.WithAdmission(r.Context(), model.Admission{Session: s.sessionOf(r), Check: func() error {
 			now, err := s.admitAs(role, r)
 			if err == nil && !slices.Equal(now.Farms, account.Farms) {
 				return serve.Forbidden("the farms of %s have just changed: try again", account.Name)
 			}
 			return err
-		})
+		}})
 		who := api.Caller{Name: account.Name, Role: account.Role, Farms: account.Farms}
 		next.ServeHTTP(w, r.WithContext(context.WithValue(ctx, serve.CallerKey{}, who)))
 	})
 }
 
+// admitAs returns the account that a request may be served as.
 func (s *Server) admitAs(role api.Role, r *http.Request) (*access.Account, error) {
-	account, err := s.Admit(r)
+	if err := s.Current(r.Context()); err != nil {
+		return nil, err
+	}
+	account, err := s.authenticate(r)
 	if err == nil && !access.Allows(account.Role, role) {
 		return nil, serve.Forbidden("that needs the role %s, and %s has the role %s", role, account.Name, account.Role)
 	}
 	return account, err
 }
 
-// Admit returns the account that a request may be served as.
-func (s *Server) Admit(r *http.Request) (*access.Account, error) {
-	if err := s.Current(r.Context()); err != nil {
-		return nil, err
+// sessionOf returns the key of the session that a request goes by, or "".
+func (s *Server) sessionOf(r *http.Request) string {
+	if cookie, err := r.Cookie(s.cookieName()); err == nil && r.Header.Get("Authorization") == "" {
+		return sessionKey(cookie.Value)
 	}
-	return s.authenticate(r)
+	return ""
 }
 
 func mustSignIn(message string) error {
