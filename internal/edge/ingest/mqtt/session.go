@@ -257,6 +257,7 @@ func (s *session) decode(w *field.Write, place int, p *packet) {
 	switch {
 	case p.tooBig:
 		w.RefuseAll(place, field.TooLarge, errTooBig, func() { s.loseUnread(w, place, root, rest) })
+	case root == jsonRoot && isEcho(w, rest, p.payload):
 	case root == jsonRoot && s.isBridge() && p != s.will:
 		w.AddRetained(s.mayBeReplay(p), func() { decodeJSON(w, place, rest, p.payload) })
 	case root == jsonRoot:
