@@ -26,12 +26,16 @@ func (s *session) isBridge() bool {
 }
 
 // opening is what a bridge has sent since it connected. Mosquitto queues a copy of each retained message whenever it tries to
-// connect, and sends one more when it has. Its packet ids rise, so they tell what it had queued from what is fresh.
+// connect, and one more of each, all in a row, when it has. Its packet ids rise, so they tell what it had queued from what is fresh.
 type opening struct {
-	isOver   bool
-	newest   uint16 // The id of the last fresh packet.
-	topics   map[uint64]retained
-	suspects int
+	isOver bool
+	// isLive says that a fresh message has come that is not of that row. No fresh one is a replay from then on.
+	isLive bool
+	// greeted is the id of the first packet that only a new connection has, newest that of the last fresh one, and queued of the last other.
+	greeted, newest, queued uint16
+	isFresh                 bool // The packet in hand is.
+	topics                  map[uint64]retained
+	suspects                int
 }
 
 // retained is a topic's first message. isPast says that a fresh copy of it has come, and isReplaced that another message has.
@@ -43,10 +47,27 @@ type retained struct {
 // note takes each packet.
 func (o *opening) note(p *packet) {
 	const mostSkipped = 1024
-	if p.id != 0 && !p.resent && p.typ != v5.PUBREL && (o.newest == 0 || p.id-o.newest < mostSkipped) {
-		o.newest = p.id
+	if o.isFresh = false; p.id == 0 || p.resent || p.typ == v5.PUBREL {
+		return
+	}
+	if o.greeted == 0 && (p.typ != v5.PUBLISH || isBridgeState(p.topic)) {
+		o.greeted, o.newest, o.queued, o.isFresh = p.id, p.id, 0, true
+		return
+	}
+	// A long queue has each id more than once. Only at its end does it leave out the greeting's.
+	ahead := p.id - o.queued
+	isQueued := p.typ == v5.PUBLISH && o.queued != 0 && ahead < mostSkipped && o.greeted-o.queued-1 >= ahead-1
+	if o.isFresh = !isQueued && (o.newest == 0 || p.id-o.newest-1 < mostSkipped); !o.isFresh {
+		o.queued = p.id
+		return
+	}
+	if o.newest, o.queued = p.id, 0; p.typ == v5.PUBLISH && !p.retain {
+		o.noteLive()
 	}
 }
+
+// noteLive takes a fresh packet that is no replay. With no greeting, the queue passes for fresh too.
+func (o *opening) noteLive() { o.isLive = o.greeted != 0 }
 
 // mayBeReplay reports whether a broker may have sent a message only because it had retained it. A resend at QoS 2 goes by its name.
 func (s *session) mayBeReplay(p *packet) bool {
@@ -55,7 +76,7 @@ func (s *session) mayBeReplay(p *packet) bool {
 		o.topics = nil
 		return false
 	}
-	if !p.retain || p.qos == 2 && p.resent {
+	if !p.retain || p.qos == 2 && p.resent || o.isFresh && o.isLive {
 		return false
 	}
 	topic, payload := ingest.NoteKey(p.topic), crc32.ChecksumIEEE(p.payload)
@@ -63,9 +84,9 @@ func (s *session) mayBeReplay(p *packet) bool {
 	if !isSeen {
 		first.payload = payload
 	}
-	isFresh := p.id == o.newest
-	if p.qos == 0 {
-		isFresh = s.came-s.connected > openingPause
+	isFresh := o.isFresh || p.qos == 0 && s.came-s.connected > openingPause
+	if o.isFresh && first.isPast {
+		o.noteLive()
 	}
 	first.isReplaced = first.isReplaced || payload != first.payload || isFresh && first.isPast
 	if first.isPast = first.isPast || isFresh; o.topics == nil {
