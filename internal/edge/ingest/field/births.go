@@ -1,6 +1,9 @@
 package field
 
 import (
+	"maps"
+	"slices"
+
 	"github.com/windsnap/windsnap/internal/edge/ingest"
 	"github.com/windsnap/windsnap/internal/edge/state"
 	"github.com/windsnap/windsnap/internal/snapshot/records"
@@ -22,6 +25,15 @@ func (w *Write) DeclaredDigest(device string) uint64 { return w.in.Sink.Declared
 
 // Version is that of the catalogue by which the write reads names.
 func (w *Write) Version() int { return w.index.cat.Version }
+
+// Spellings returns each name and tag as the catalogue has it, and that of a heartbeat.
+func (w *Write) Spellings() [][]byte {
+	names := [][]byte{[]byte(Heartbeat)}
+	for _, name := range slices.Sorted(maps.Keys(w.index.spelled)) {
+		names = append(names, []byte(name))
+	}
+	return names
+}
 
 // SensorOf returns the sensor that a name or tag stands for, or nil. The part may be nil.
 func (w *Write) SensorOf(p *Part, name []byte) *records.SensorID {

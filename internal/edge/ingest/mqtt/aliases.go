@@ -24,7 +24,7 @@ const (
 type recollection struct {
 	isGuessing bool
 	trusted    faith // When the clerk last looked.
-	// tables has the aliases of the devices that have had no birth here.
+	// tables has the aliases of the devices that have had no birth here. One is nil while the clerk looks for it.
 	tables map[string]*device
 }
 
@@ -40,14 +40,14 @@ func (n *edgeNode) trust(w *field.Write) faith {
 	return untrusted
 }
 
-// lastAliases returns those of a device's last birth. The ledger's do until the clerk has looked in the logs.
+// lastAliases returns those of a device's last birth. If the ledger has no roster, that is nil until the clerk has looked in the logs.
 func (n *edgeNode) lastAliases(w *field.Write, name string, d *device) *device {
 	last := n.book.last
 	if d.born {
 		return d
 	}
-	if last.tables[name] == nil {
-		last.tables[name], n.book.isDue = n.summarised(w, name), true
+	if _, isSought := last.tables[name]; !isSought {
+		last.tables[name], n.book.isDue = n.rostered(w, name), true
 	}
 	return last.tables[name]
 }
@@ -98,7 +98,7 @@ func (r *reader) nameByLast(m *metric) bool {
 	switch {
 	case entry == nil:
 		return true
-	case entry.name == nil && m.valueField != 0: // The ledger has only the sensors' names.
+	case entry.name == nil && m.valueField != 0: // Only a summary is left of its birth.
 		r.w.Malformed(r.place, fmt.Errorf("the alias %d was no sensor's in its device's last birth", m.alias))
 	}
 	m.name, m.datatype, m.isByLast = entry.name, entry.datatype, true

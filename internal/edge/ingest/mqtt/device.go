@@ -45,6 +45,13 @@ type declared struct {
 	members        map[uint64]*declared // Those of a template that have aliases.
 }
 
+func (m *declared) addMember(alias uint64, member *declared) {
+	if m.members == nil {
+		m.members = map[uint64]*declared{}
+	}
+	m.members[alias] = member
+}
+
 func newDevice(h hand, turbine []byte) *device {
 	h.metrics.Add(1)
 	return &device{turbine: turbine, byName: map[string]*declared{}, byAlias: map[uint64]*declared{}, metrics: &h.metrics}
@@ -76,10 +83,8 @@ func (d *device) declareAll(birth *message) (err error) {
 		case !m.hasAlias:
 		case m.parent == nil:
 			d.byAlias[m.alias], d.recent = entry, nil
-		case m.parent.members == nil:
-			m.parent.members = map[uint64]*declared{m.alias: entry}
 		default:
-			m.parent.members[m.alias] = entry
+			m.parent.addMember(m.alias, entry)
 		}
 		m.eachMember(declare)
 	}

@@ -261,6 +261,7 @@ func (n *edgeNode) readBirth(h hand, m *incoming) {
 		n.carryOn(h, m, d, got.part)
 	}
 	h.w.Declare(n.source(m.Device), d.summary(h.w, got.part, n.bdSeq))
+	h.w.Declare(n.rosterName(m.Device), d.roster())
 	n.noteRead(h, m)
 }
 

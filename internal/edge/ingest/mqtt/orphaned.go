@@ -114,7 +114,7 @@ func (n *edgeNode) weighLast(d *desk, past *readings, before []*parkedBirth, b *
 	name, stamps := b.Slip.Device, sample.Span{From: b.Slip.Stamp - 1, To: sample.Forever}
 	done, isBegun := past.searches[b.Slip.id()]
 	next := search{Birth: b.Slip.id(), Before: cmp.Or(done.Before, b.Slip.Came), Bad: done.Bad}
-	was, born := n.deviceOf(d.w, name, b.Before), d.born(b)
+	was, born := n.deviceOf(d.w, name, b.Before, nil), d.born(b)
 	if len(before) > 0 {
 		last := before[len(before)-1]
 		if !isBegun && n.hasWeighed(&last.Slip, &b.Slip) {

@@ -103,6 +103,7 @@ func (n *edgeNode) settle(d *desk) {
 	defer n.mu.Unlock()
 	for name, r := range s.runs {
 		if r.isByLast {
+			n.book.isDue = n.book.isDue || last.tables[name] == nil // More may have been parked meanwhile.
 			last.tables[name] = r.device
 		}
 	}
@@ -325,8 +326,7 @@ func (s *settlement) events(i int) []*entry {
 
 // born returns the device that a birth declares.
 func (d *desk) born(b *parkedBirth) *device {
-	born := newDevice(hand{sparkplug: new(sparkplug)}, turbineOf(d.w, b.Slip.Device, d.n.Node))
-	born.leg = d.n.leg(d.w)
+	born := d.n.blank(d.w, b.Slip.Device)
 	m, _ := parseMessage(b.Payload) // It has been parsed before.
 	_ = born.declareAll(&m)         // Its refusals have been told.
 	return born
@@ -358,10 +358,17 @@ func (s *settlement) between(before, next *parkedBirth) *device {
 	return d
 }
 
-// lastBorn returns a device as its last birth had it. If the logs no longer have that, the ledger has its sensors.
+// lastBorn returns a device as its last birth had it. The logs may no longer have that.
 func (s *settlement) lastBorn(name string, last *parkedBirth) *device {
-	if last != nil {
-		return s.born(last)
+	d := s.n.rostered(s.w, name)
+	switch {
+	case last != nil && d == nil:
+		d = s.born(last)
+		s.w.Declare(s.n.rosterName(name), d.roster())
+	case last != nil:
+		d = s.born(last)
+	case d == nil:
+		d = s.n.summarised(s.w, name)
 	}
-	return s.n.summarised(s.w, name)
+	return d
 }

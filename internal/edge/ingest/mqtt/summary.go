@@ -11,7 +11,8 @@ import (
 	"github.com/windsnap/windsnap/internal/snapshot/records"
 )
 
-// A device may go for months on one birth, which the logs don't keep for so long. So the ledger has a summary of its last.
+// A device may go for months on one birth, which the logs don't keep for so long. So the ledger has a summary of its last,
+// which tells whether the next gives an alias the same meaning, and a roster.
 
 // birth is that.
 type birth struct {
@@ -46,7 +47,7 @@ func (d *device) summary(w *field.Write, part *field.Part, bdSeq uint64) []byte 
 	for number, m := range d.byAlias {
 		kept.Aliases[number] = alias{Meaning: m.meaning(), Datatype: m.datatype, Sensor: w.SensorOf(part, m.name)}
 	}
-	return records.Marshal(kept)
+	return records.Pack(kept)
 }
 
 func lastBirth(summary []byte) (last birth) {
@@ -65,17 +66,23 @@ func (d *device) digest() (sum uint64) {
 	return sum | 1
 }
 
-// summarised returns a device as the ledger has it, with names only for its sensors.
+// summarised returns a device that has no roster. An alias has the name that gives its hash, if the catalogue spells one so.
 func (n *edgeNode) summarised(w *field.Write, name string) *device {
-	return n.deviceOf(w, name, w.Declared(n.source(name)))
+	return n.deviceOf(w, name, w.Declared(n.source(name)), w.Spellings())
 }
 
-func (n *edgeNode) deviceOf(w *field.Write, name string, summary []byte) *device {
-	d := newDevice(hand{sparkplug: new(sparkplug)}, turbineOf(w, name, n.Node))
-	d.leg = n.leg(w)
+// deviceOf tries some names for each alias. If none fits, it has that of the sensor which it was at the birth.
+func (n *edgeNode) deviceOf(w *field.Write, name string, summary []byte, names [][]byte) *device {
+	d := n.blank(w, name)
 	for alias, a := range lastBirth(summary).Aliases {
 		if a.Datatype != typeTemplate {
-			m := &declared{name: w.NameOf(a.Sensor), alias: alias, datatype: a.Datatype, isHousekeeping: a.Sensor == nil}
+			m := &declared{alias: alias, datatype: a.Datatype}
+			nameless := m.meaning()
+			if at := slices.IndexFunc(names, func(name []byte) bool { return crc32.Update(nameless, crc32.IEEETable, name) == a.Meaning }); at >= 0 {
+				m.name = names[at]
+			} else {
+				m.name, m.isHousekeeping = w.NameOf(a.Sensor), a.Sensor == nil
+			}
 			d.byName[string(m.name)], d.byAlias[alias] = m, m
 		}
 	}
