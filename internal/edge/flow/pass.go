@@ -57,6 +57,7 @@ type rider struct {
 	// It takes the legs whose numbers are above after. Those above joined were begun during its ride.
 	after, joined uint64
 	left          sample.Span // What it expects to ask for.
+	awaited       *sched.Job  // That of the last leg that it has asked for.
 }
 
 // leg is one fetch. Its span shrinks to what came, and the rest is set, before came is closed.
@@ -156,7 +157,7 @@ func (own *ride) fetch(ctx context.Context, derived fetcher, spans []sample.Span
 		case span.Empty():
 		case own.riders[i] != nil:
 			legs[i] = own.legFor(ctx, i, span)
-			legs[i].job.Raise(ctx)
+			legs[i].job.Raise(ctx) // This comes last, so that it has all that raise has missed.
 		default:
 			calls.Go(func() {
 				if stretch, err := derived(sched.Like(own.runner.ctx, ctx), i, span, own.runner.seen.Load()); err == nil {
@@ -178,11 +179,23 @@ func (own *ride) fetch(ctx context.Context, derived fetcher, spans []sample.Span
 	return got
 }
 
+// raise makes the legs that it waits for as urgent as some work. Any goroutine may call it.
+func (own *ride) raise(ctx context.Context) {
+	own.runner.passes.mu.Lock()
+	defer own.runner.passes.mu.Unlock()
+	for _, one := range own.riders {
+		if one != nil && one.awaited != nil {
+			one.awaited.Raise(ctx)
+		}
+	}
+}
+
 // legFor returns one that has the start of a span, or is to have it.
-func (own *ride) legFor(ctx context.Context, input int, span sample.Span) *leg {
+func (own *ride) legFor(ctx context.Context, input int, span sample.Span) (chosen *leg) {
 	r, one := own.runner, own.riders[input]
 	r.passes.mu.Lock()
 	defer r.passes.mu.Unlock()
+	defer func() { one.awaited = chosen.job }()
 	one.left = sample.Span{From: span.From, To: max(one.left.To, span.To)}
 	// A live alert waits for no leg that is on its way through lower classes' queues, and for no other run's samples.
 	class := sched.NeedOf(ctx).Class

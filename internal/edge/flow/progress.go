@@ -183,6 +183,7 @@ func (r *Runner) look(t *task, farm *state.State, view sight, now sample.Time, d
 	if t.front != nil {
 		t.compare(farm, now, diff)
 	}
+	t.nudgeReview()
 	r.startReview(t, farm)
 	if len(t.dirty) > 0 && now < t.reviewAt {
 		diff.hold(t.reviewAt)

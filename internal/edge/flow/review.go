@@ -144,12 +144,7 @@ func (r *Runner) beginReview(t *task, farm *state.State) func() *review {
 	}
 	span := farm.Tasks[t.slot].Span
 	r.tend(t)
-	late := t.dirty[0]
-	for _, next := range t.dirty[1:] {
-		if next.From <= late.To+2*t.warmUp {
-			late.To = next.To
-		}
-	}
+	late := t.firstOf(t.dirty)
 	since := max(late.From, span.From)
 	if since >= t.judgedThrough() && t.front != nil {
 		return nil
@@ -180,11 +175,22 @@ func (r *Runner) beginReview(t *task, farm *state.State) func() *review {
 	}
 }
 
+// firstOf returns what one review takes of some late spans: the first, and those that it would read into.
+func (s *spec) firstOf(dirty sample.Spans) sample.Span {
+	late := dirty[0]
+	for _, next := range dirty[1:] {
+		if next.From <= late.To+2*s.warmUp {
+			late.To = next.To
+		}
+	}
+	return late
+}
+
 // review does the work of one that has begun.
 func (r *Runner) review(t *task, build func() *review) {
 	v := build()
 	t.mu.Lock()
-	ctx := t.due(v.run, v.asked, min(t.judgedThrough(), v.agreesFrom))
+	ctx := t.reviewDue(v, min(t.judgedThrough(), v.agreesFrom))
 	t.mu.Unlock()
 	isOutdated := false
 	sched.Do(ctx, func() { build, isOutdated = r.beginAnew(t) })
@@ -203,6 +209,7 @@ func (r *Runner) review(t *task, build func() *review) {
 func (r *Runner) endReview(t *task, v *review, hasFinished bool) {
 	t.mu.Lock()
 	defer t.mu.Unlock()
+	t.hurryReview = nil
 	if v.ride.leave(t); hasFinished {
 		t.reviewed = v
 		r.stirred.add(t)
@@ -213,8 +220,8 @@ func (r *Runner) endReview(t *task, v *review, hasFinished bool) {
 // Otherwise the longer the queue, the more of its reviews would be made twice.
 func (r *Runner) beginAnew(t *task) (build func() *review, isOutdated bool) {
 	fits := func() bool {
-		all := t.dirty.Add(t.reviewing)
-		return t.dirty.Meets(t.reviewing) && all[0].Hull(all[len(all)-1]).Len() <= 2*t.reviewing.Len()+t.warmUp
+		one := t.firstOf(t.dirty.Add(t.reviewing))
+		return t.dirty.Meets(one) && one.To >= t.reviewing.To && one.Len() <= 2*(t.reviewing.Len()+t.warmUp)
 	}
 	t.mu.Lock()
 	mayFit := fits()
@@ -293,7 +300,7 @@ func (r *Runner) reviewStep(t *task, v *review, spans []sample.Span, goal sample
 		t.mu.Lock()
 		defer t.mu.Unlock()
 		t.suspectsFetched(got)
-		return t.due(v.run, v.asked, goal)
+		return t.reviewDue(v, goal)
 	}
 	began, before := sample.Now(), v.done
 	got := v.ride.fetch(due(nil), r.fetcherOf(v.run), spans)

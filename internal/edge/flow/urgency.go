@@ -29,18 +29,24 @@ type urgency struct {
 	isGlimpsed atomic.Bool
 	// Until ruleAlertedUntil it has half of that head start, since its rule has lately alerted on some turbine.
 	ruleAlertedUntil sample.Time
-	// hurry gives its head start to a catch-up's step that has none. It is nil at other times.
-	hurry func()
+	// hurry gives its head start to a catch-up's step that has none, and hurryReview to a review's. They are nil at other times.
+	hurry, hurryReview func()
 }
 
-// due returns the context for a run's work up to some time, which was asked for at another. Those with least left to read
-// go first, so a limit doesn't wait for an hour's mean. A long one is overtaken only for a while. The caller holds t.mu.
-func (t *task) due(run *run, asked, goal sample.Time) context.Context {
+// toRead returns how much a run has left up to some time, as a span of a usual input.
+// A code's two minutes have fewer samples than a limit's ten seconds.
+func (t *task) toRead(run *run, goal sample.Time) sample.Time {
 	// A rule across turbines has many inputs, and stands for as many tasks.
-	const mostInputs = 4
+	const mostInputs, usualRate = 4, 100
 	const longest = 30 * sample.Minute
-	left := min(max(0, goal-run.done)*sample.Time(min(len(run.inputs), mostInputs)), longest/patience)
-	if t.isSuspect() {
+	inputs := min(float64(min(len(run.inputs), mostInputs)), t.rate/usualRate)
+	return sample.Time(min(float64(max(0, goal-run.done))*inputs, float64(longest/patience)))
+}
+
+// due returns the context for work that was asked for at some time. Those with least left to read go first, so a limit
+// doesn't wait for an hour's mean. A long one is overtaken only for a while. The caller holds t.mu.
+func (t *task) due(asked, left sample.Time) context.Context {
+	if t.goesFirst() {
 		left -= headStart
 	} else if asked < t.ruleAlertedUntil {
 		left -= headStart / 2
@@ -48,10 +54,29 @@ func (t *task) due(run *run, asked, goal sample.Time) context.Context {
 	return sched.By(t.ctx, sched.Past, time.Unix(0, int64(asked+patience*left)))
 }
 
+// goesFirst reports whether an alert may wait for a task's work on the past: for its start, its confirmation or its end.
+func (t *task) goesFirst() bool {
+	return t.isSuspect() || t.front != nil && len(t.front.open)+len(t.front.changed) > 0
+}
+
+// reviewDue is due for a review's next step, which is hurried if the task comes to go first meanwhile.
+func (t *task) reviewDue(v *review, goal sample.Time) context.Context {
+	left := t.toRead(v.run, goal)
+	ctx, job := sched.NewJob(t.due(v.asked, left))
+	if t.hurryReview = nil; !t.goesFirst() {
+		t.hurryReview = func() {
+			first := t.due(v.asked, left)
+			job.Raise(first)
+			v.ride.raise(first)
+		}
+	}
+	return ctx
+}
+
 // catchUpDue is due for the front. One that is suspect is live work, since a live alert may wait for it, unless it has much to read.
 func (t *task) catchUpDue(front *run, asked sample.Time) context.Context {
 	goal := min(sample.Now(), t.until)
-	ctx := t.due(front, asked, goal)
+	ctx := t.due(asked, t.toRead(front, goal))
 	if t.isSuspect() && t.rate*(goal-front.done).Seconds() <= 4*stepSamples {
 		return sched.By(ctx, sched.Live, time.Unix(0, int64(asked)))
 	}
@@ -122,9 +147,17 @@ func (r *reader) pushedValues(since sample.Time) stage.Range {
 	return r.channel.whole.valuesSince(since)
 }
 
-// nudge hurries a catch-up that has become urgent. The caller holds t.mu.
+// nudgeReview hurries one that has become urgent. The caller holds t.mu.
+func (t *task) nudgeReview() {
+	if t.hurryReview != nil && t.goesFirst() {
+		t.hurryReview()
+		t.hurryReview = nil
+	}
+}
+
+// nudge does that for a catch-up too.
 func (t *task) nudge() {
-	if t.hurry == nil {
+	if t.nudgeReview(); t.hurry == nil {
 		return
 	}
 	if t.suspectsPushes(); t.isSuspect() {

@@ -25,7 +25,7 @@ func (g *group) clone() group {
 		shape: g.shape, batches: slices.Clone(g.batches), sensors: slices.Clone(g.sensors), origins: g.origins.Clone(), clocks: maps.Clone(g.clocks),
 		voided: maps.Clone(g.voided), stalls: maps.Clone(g.stalls), emptied: slices.Clone(g.emptied), vacancies: slices.Clone(g.vacancies),
 		refutations: slices.Clone(g.refutations), overtakings: maps.Clone(g.overtakings), hasStatuses: g.hasStatuses,
-		unverified: maps.Clone(g.unverified), forgot: g.forgot,
+		unverified: maps.Clone(g.unverified), forgot: g.forgot, reporters: slices.Clone(g.reporters),
 	}
 	for i := range own.sensors {
 		s := &own.sensors[i]

@@ -40,7 +40,7 @@ type Feed struct {
 	heard         sample.Time // The frontier of hearings, which is never beyond that.
 	heardCaveats  bool        // steady.hadCaveats, for that frontier.
 	holed         sample.Time // The end of the last hole that it left.
-	spanned       sample.Time // The latest end of a batch, or of a sign of life.
+	spanned       sample.Time // The latest end of a batch, or of a sign of life that values go by.
 	// spans is the habit of batches and signs of life, and samples that of the group's own field samples.
 	spans, samples habit
 	pauses         habit // Between arrivals.
@@ -52,6 +52,7 @@ type Feed struct {
 	lateChanges    map[lastvalue.Origin]sample.Span
 	waiting
 	passing
+	signing
 }
 
 // IsOutdated reports whether signs of life have been voided that it may have counted. Only a new feed can leave those out.
@@ -76,7 +77,7 @@ func (f *Feed) Add(e *log.Entry) (behind bool) { return f.AddPart(new(*e), e.Dat
 
 // AddPart is Add for an entry that it may keep, and whose sections of the feed's kind have been found.
 func (f *Feed) AddPart(e *log.Entry, sections []byte) (behind bool) {
-	f.confined = sample.Span{}
+	f.confined, f.isIdle = sample.Span{}, false
 	if !e.Kinds.Has(f.group.shape.Kind) {
 		return false
 	}
@@ -91,13 +92,8 @@ func (f *Feed) addPart(e *log.Entry, sections []byte) (behind bool) {
 	f.noteArrival(part{e, sections})
 	f.noteHeardFrom(part{e, sections})
 	carriesOn := e.Span.From == f.spanned
-	sign := e.Form == log.Field && g.shape.OnChange && e.Flags == 0
-	if sign && e.Span.To > f.spanned {
-		f.confined = sample.Span{From: e.Span.From - AliveGap - 1, To: e.Span.To + AliveGap}
-	}
-	if (sign || e.Form == log.Batch) && e.Span.To > f.spanned {
-		f.spans.note(e.Arrived, max(e.Span.From, f.spanned))
-		f.spanned = e.Span.To
+	if e.Form == log.Batch {
+		f.noteSpan(e, f.spanned)
 	}
 	if f.passes(part{e, sections}) {
 		return true
@@ -121,7 +117,21 @@ func (f *Feed) addPart(e *log.Entry, sections []byte) (behind bool) {
 		endsHole := e.Before != "" || e.Span.From > f.through && !carriesOn && f.nearHole()
 		return e.Span.From < f.through || endsHole
 	}
-	return f.addUnsteady(part{e, sections}.entry(), sign)
+	if e.Form == log.Field && g.shape.OnChange && e.Flags == 0 {
+		return f.addSigns(part{e, sections}.entry())
+	}
+	if behind = f.addUnsteady(part{e, sections}.entry(), false); behind {
+		f.unsettled = f.through
+	}
+	return behind
+}
+
+// noteSpan takes a batch or signs of life, and how far their source had come.
+func (f *Feed) noteSpan(e *log.Entry, reached sample.Time) {
+	if e.Span.To > reached {
+		f.spans.note(e.Arrived, max(e.Span.From, reached))
+		f.spanned = max(f.spanned, e.Span.To)
+	}
 }
 
 // addUnsteady takes a void or a field entry, and is told whether that is a sign of life.
@@ -135,7 +145,6 @@ func (f *Feed) addUnsteady(e *log.Entry, sign bool) (behind bool) {
 	}
 
 	defer f.noteUnpacked(len(e.Data))
-	g.origins.ForgetSigns(f.heard - g.shape.memory()) // A sparse backlog would pile them up.
 	alive := g.origins.Alive(f.through)
 	earliest := g.addField(e)
 	revives := g.sensors != nil && !slices.Equal(alive, g.origins.Alive(f.through))

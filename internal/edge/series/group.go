@@ -91,6 +91,7 @@ type group struct {
 	batches     batches
 	sensors     []sensor // Nil until there is a field reading.
 	origins     lastvalue.Lives
+	reporters   []reporter
 	clocks      map[lastvalue.Origin]*clock
 	voided      map[log.ID]bool
 	stalls      map[log.ID]sample.Span
@@ -222,6 +223,7 @@ func (g *group) addField(e *log.Entry) sample.Time {
 
 func (g *group) addReading(l logged) {
 	g.endStill()
+	g.noteReporter(&l)
 	switch {
 	case l.Mode == Stalled:
 		g.addStall(l)

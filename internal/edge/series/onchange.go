@@ -157,6 +157,9 @@ func (g *group) appendChanges(points []sample.Point, sensor int, span sample.Spa
 			all.Unsure = g.appendUnsure(all.Unsure, sensor, c)
 		}
 	}
+	if len(all.Unknown)+len(all.Unsure) > 0 {
+		g.noteLack(&g.sensors[sensor], span.To)
+	}
 	return points, all
 }
 
@@ -183,13 +186,16 @@ func (g *group) appendUnsure(list records.Caveats, sensor int, c records.Caveat)
 
 // appendRestatedHearings appends the times in a span at which a sensor's value is restated for a source that was being heard.
 func (g *group) appendRestatedHearings(heard []sample.Point, s *sensor, span sample.Span) []sample.Point {
+	own, isUnheard := s, false
 	s = s.served()
 	for i, held := range s.tenures(span) {
 		if i < 0 {
 			continue
 		}
 		change := s.kept[i].change()
-		for t := range restatements(s.value.Unheard(change, held, &g.origins).Holes(held)) {
+		unheard := s.value.Unheard(change, held, &g.origins)
+		isUnheard = isUnheard || len(unheard) > 0
+		for t := range restatements(unheard.Holes(held)) {
 			if slices.ContainsFunc(g.batches, func(b batch) bool { return b.span.Has(t) }) {
 				continue
 			}
@@ -199,6 +205,9 @@ func (g *group) appendRestatedHearings(heard []sample.Point, s *sensor, span sam
 			}
 			heard = append(heard, h)
 		}
+	}
+	if isUnheard {
+		g.noteLack(own, span.To)
 	}
 	return heard
 }

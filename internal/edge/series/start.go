@@ -41,7 +41,7 @@ func countOld(shape Shape, entries []*log.Entry, from sample.Time) (old int) {
 
 // startFeed decodes all but some old entries. It reports whether the rest begin with a chain that is long enough to stand for those.
 func startFeed(shape Shape, entries []*log.Entry, old int, from sample.Time) (f *Feed, isChained bool) {
-	f = &Feed{group: group{shape: shape}, steady: steady{shape: shape}, through: from, heard: from, holed: from}
+	f = &Feed{group: group{shape: shape}, steady: steady{shape: shape}, through: from, heard: from, holed: from, signing: signing{began: from}}
 	for _, e := range entries[:old] {
 		f.noteArrival(partOf(e))
 		f.samples.note(e.Arrived, e.Span.From+1)

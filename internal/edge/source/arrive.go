@@ -154,6 +154,10 @@ func (c *channel) take(e *log.Entry, now sample.Time, all *landings) {
 	if c.replaysIdly || !isBehind && !c.bearsOnServed(e) {
 		return
 	}
+	if c.feed.IsIdle(e, c.servedBeforeFeed) { // Only a carry has missed it.
+		c.lateSigns = c.lateSigns.Hull(e.Span)
+		return
+	}
 	from := -sample.Forever
 	if isInOrder {
 		from = c.parked.Feed().Through()

@@ -49,6 +49,8 @@ type channel struct {
 	onTime    sample.Span   // In which its sources have been seen on time, since the ledger's last wait for them.
 	// served is how far anybody may have read the group, from this stage or an earlier one, beyond the feed's frontier.
 	served sample.Time
+	// servedBeforeFeed is how far that was when the feed began.
+	servedBeforeFeed sample.Time
 	// elsewhere is the times for which other edges may have entries that this one lacks.
 	elsewhere sample.Spans
 	// blind says that a report-on-change group's last values may be on edges that are away: those that came by blindThrough.

@@ -171,7 +171,7 @@ func (c *channel) startFeed(ctx context.Context, had *found, began sample.Time, 
 			feed.Add(&e)
 		}
 	}
-	c.feed = feed
+	c.feed, c.servedBeforeFeed = feed, c.served
 	c.watchLogged(had.Entries, latest)
 	c.blind, c.blindThrough = had.unsure, min(had.staleThrough(), began)
 	c.fed = append(c.fed, c)

@@ -1,0 +1,74 @@
+package flow
+
+import (
+	"context"
+	"sync"
+	"testing"
+	"time"
+
+	"github.com/windsnap/windsnap/internal/edge/sched"
+	"github.com/windsnap/windsnap/internal/sample"
+)
+
+// crowd keeps an edge's processors full of work on the past, each piece due some time after it is asked for, until the call of what it returns.
+func (f *farm) crowd(dueIn time.Duration) (end func()) {
+	ctx, cancel := context.WithCancel(f.runner.ctx)
+	var others sync.WaitGroup
+	for range 2 * f.Cores() {
+		others.Go(func() {
+			for ctx.Err() == nil {
+				work(sched.By(ctx, sched.Past, time.Now().Add(dueIn)), 5*time.Millisecond)
+			}
+		})
+	}
+	return func() {
+		cancel()
+		others.Wait()
+	}
+}
+
+// Neither rule can rest, so no range of values makes its task suspect.
+func TestAnAlertIsConfirmedAndEndsThoughItsReviewHasWaitedAmongShorterOnes(t *testing.T) {
+	for _, rule := range []string{"read nacelle temp | change over 1s | alert if above 50", "read nacelle temp | alert if it is 100"} {
+		story(t, rule, func(f *farm) {
+			f.heatUp(1, 203, 205)
+			f.runUntil(200)
+			defer f.crowd(0)()
+			f.list(1, 198, 199)
+			f.runUntil(218)
+			if alerts := f.alerts(); len(alerts) != 1 || alerts[0].Standing != confirmed || alerts[0].Ended == 0 {
+				t.Errorf("%s: the alerts are %+v, want one that is confirmed and has ended", rule, alerts)
+			}
+		})
+	}
+}
+
+func TestASlowInputsLongWarmUpPutsItsReviewBehindNoFastOnesShortOne(t *testing.T) {
+	story(t, "read nacelle temp | alert if it is 100", func(f *farm) {
+		f.cutOff(1, 190, 198)
+		f.heatUp(1, 192, 194)
+		f.runUntil(200)
+		defer f.crowd(patience * 20 * time.Second)()
+		f.replay(1, 190, 198)
+		f.runUntil(202)
+		f.wantConfirmed(1)
+	})
+}
+
+func TestSpansThatAreListedWhileAReviewWaitsAreReadWithIt(t *testing.T) {
+	for _, spans := range []sample.Time{2, 20} {
+		story(t, hot, func(f *farm) {
+			f.runUntil(200)
+			end, before := f.crowd(-time.Hour), f.fetches.Load()
+			for s := range spans {
+				f.list(1, 100+s, 101+s)
+				f.runUntil(201 + s)
+			}
+			end()
+			f.runUntil(260)
+			if n := f.fetches.Load() - before; n != 1 || len(f.waiver(1).Doubts) > 0 {
+				t.Errorf("%d spans took %d fetches, and left %v", spans, n, f.waiver(1).Doubts)
+			}
+		})
+	}
+}
