@@ -54,7 +54,7 @@ type Farm struct {
 	Name     string `json:"name,omitempty"`
 	Turbines int    `json:"turbines"`
 	LinkUp   bool   `json:"link_up"`
-	// Alerting says whether a fault that a rule looks for would raise an alert there now.
+	// Alerting says whether the farm hears sensors and judges them on time, so that a watched turbine's fault would raise an alert now.
 	Alerting    string   `json:"alerting"`
 	Problems    []string `json:"problems,omitempty"` // In plain words. Each machine has its own, too.
 	SensorsSeen int      `json:"sensors_seen"`
@@ -65,6 +65,9 @@ type Farm struct {
 	UncoveredTurbines []int `json:"uncovered_turbines,omitempty"`
 	// ShelvedTurbines are those whose rules are all shelved there now. Nothing rings for them either.
 	ShelvedTurbines []int `json:"shelved_turbines,omitempty"`
+	// BlindTurbines are those others that no rule which rings is testing now, as for want of data, or that are silent.
+	// It is empty unless Alerting is yes. A turbine is watched if that is so, and it is in none of these three lists.
+	BlindTurbines []int `json:"blind_turbines,omitempty"`
 	// SilentTurbines have periodic sensors, and none of those has been heard lately.
 	SilentTurbines []int `json:"silent_turbines,omitempty"`
 	// Troubles is of the connections to the turbines that the farm reads itself.

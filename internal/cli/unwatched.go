@@ -17,6 +17,9 @@ func unwatchedOf(f *api.Farm) (reasons []string) {
 	if f.ShelvedTurbines != nil {
 		reasons = append(reasons, "every rule is SHELVED on "+api.Numbered("turbine", f.ShelvedTurbines))
 	}
+	if f.BlindTurbines != nil {
+		reasons = append(reasons, "NO RULE that rings is testing "+api.Numbered("turbine", f.BlindTurbines))
+	}
 	return reasons
 }
 

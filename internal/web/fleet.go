@@ -74,11 +74,9 @@ func (s *Server) describeFleet(fleet model.Fleet) api.Fleet {
 		if f.LinkUp {
 			one.Links = linksOf(f.Health.Links)
 		}
-		if out.Config > 0 {
-			found := s.unwatched.of(config, shelves, &farm, &f)
-			one.NoRule, one.UncoveredTurbines, one.ShelvedTurbines = found.noRule, found.uncovered, found.shelved
+		if s.diagnose(&one, &f.Health, f.Behind); out.Config > 0 {
+			s.noteUnwatched(&one, config, shelves, &farm, &f)
 		}
-		s.diagnose(&one, &f.Health, f.Behind)
 		out.Farms = append(out.Farms, one)
 	}
 	return out

@@ -128,8 +128,9 @@ func unwatchedIn(fleet *api.Fleet, rules []api.Rule) []api.Unwatched {
 		default:
 			reasons := map[string][]int{"no rule covers them": f.UncoveredTurbines, "every rule is shelved": f.ShelvedTurbines}
 			if f.Alerting == api.AlertingYes {
-				reasons["no sensor is heard"] = f.SilentTurbines
-				said[f.ID] = f.SilentTurbines
+				untested := without(f.BlindTurbines, f.SilentTurbines)
+				reasons["no sensor is heard"], reasons["no rule that rings is testing them"] = f.SilentTurbines, untested
+				said[f.ID] = slices.Concat(f.SilentTurbines, f.ShelvedTurbines)
 			} else {
 				whole = append(whole, api.Unwatched{Farm: f.ID, Reason: "it is not known to be watched: see its outage"})
 			}
@@ -161,14 +162,17 @@ func missedByRules(rules []api.Rule, said map[int][]int) (all []api.Unwatched) {
 		}
 		for _, farm := range rule.Coverage.Farms {
 			known, isAlerting := said[farm.Farm]
-			for j, blind := range slices.Concat(farm.Blind, farm.Partly) {
-				turbines := slices.DeleteFunc(slices.Clone(blind.Turbines), func(id int) bool { return slices.Contains(known, id) })
-				if j >= len(farm.Blind) {
-					blind.Reason = "watched only in part: " + blind.Reason
+			miss := func(turbines []int, reason string) {
+				if turbines = without(turbines, known); isAlerting && len(turbines) > 0 {
+					add(rule, farm.Farm, turbines, reason)
 				}
-				if isAlerting && len(turbines) > 0 {
-					add(rule, farm.Farm, turbines, blind.Reason)
-				}
+			}
+			miss(farm.Shelved, "shelved, and so not ringing")
+			for _, blind := range farm.Blind {
+				miss(blind.Turbines, blind.Reason)
+			}
+			for _, blind := range farm.Partly {
+				miss(blind.Turbines, "watched only in part: "+blind.Reason)
 			}
 		}
 	}

@@ -79,10 +79,11 @@ func TestAHandoverHasEachFarmsAlertsAndAllThatIsNotWatched(t *testing.T) {
 	bearing, oil := add("bearing", hot, false), add("oil", "read gearbox oil temp | alert if above 95", false)
 	add("new", "read gearbox oil temp | alert if above 90", true)
 	must.Get(site.Shelve(t.Context(), api.Shelf{Farm: 2, Turbine: 9, Reason: "crew", Until: api.At(time.Now().Add(time.Hour))}))
+	must.Get(site.Shelve(t.Context(), api.Shelf{Farm: 2, Turbine: 10, Rule: oil.ID, Reason: "crew", Until: api.At(time.Now().Add(time.Hour))}))
 	backend.With(func(s *webtest.State) {
 		health := records.Health{Edges: []records.EdgeHealth{{State: "live", SensorsSeen: 5}}, Silent: []int{4}}
 		blind := map[string][]int{"no value": {4, 5}}
-		rules := []records.RuleStatus{{Rule: bearing.ID, Version: 1, Blind: blind}, {Rule: oil.ID, Version: 1, Blind: blind}}
+		rules := []records.RuleStatus{{Rule: bearing.ID, Version: 1, Watched: 88, Blind: blind}, {Rule: oil.ID, Version: 1, Watched: 88, Blind: blind}}
 		s.Fleet.Farms = []model.Farm{{ID: 2, LinkUp: true, Config: s.Config.Version, Health: health, Rules: rules}, {ID: 3, LinkUp: true, Config: s.Config.Version, Health: records.Health{Edges: health.Edges}, Rules: rules[:1]}}
 	})
 	backend.Put(webtest.Storm(bearing, "storm", 3000)...)
@@ -113,9 +114,12 @@ func TestAHandoverHasEachFarmsAlertsAndAllThatIsNotWatched(t *testing.T) {
 	}
 	equal(t, "not watched", strings.Join(unwatched, "\n"), `1 0 [] it is not known to be watched: see its outage
 2 1 [] every rule is shelved
+2 1 [] no rule that rings is testing them
 2 1 [] no sensor is heard
+3 2 [] no rule that rings is testing them
 0 0 [{3 new}] on trial, and so not ringing
 2 1 [{1 bearing} {2 oil}] no value
+2 1 [{2 oil}] shelved, and so not ringing
 3 2 [{1 bearing}] no value
 3 90 [{2 oil}] the farm has not reported running this rule`)
 }

@@ -36,6 +36,7 @@ var farmAdvice = []advice{
 	{"slowest rule is", "Alerts are late", "See on the Rules page which rules are not watching, and why. If it lasts, have an admin add an edge."},
 	{"have not crossed it yet", "Link is behind", "Wait: alerts cross first. " + useFarmPage},
 	{"hears no sensor", "No sensor heard", "Have the site check its gateways and the turbines' network. The Sensors page shows what has been refused."},
+	{noTurbineTested, "Nothing is watched", "See on the Rules page why each rule is not watching, and on the Sensors page what is heard."},
 	{"no link to headquarters", "No link", "Check the modem and the router. Until it is back, watch the alerts here, and phone headquarters about any that matter."},
 }
 
@@ -114,6 +115,8 @@ func farmOutages(f *api.Farm, atHQ bool) (all []api.Outage) {
 		o := api.Outage{Farm: f.ID, Level: api.OutageWarning, What: sentence(problem)}
 		if i == 0 && f.Alerting != api.AlertingYes { // The first says why.
 			o.Level = map[string]string{api.AlertingNo: api.OutageStopped, api.AlertingUnknown: api.OutageDoubt}[f.Alerting]
+		} else if strings.Contains(problem, noTurbineTested) {
+			o.Level = api.OutageStopped
 		}
 		if o = advised(o, farmAdvice, advice{title: "Needs an admin", next: `Have an admin look at the Fleet page, or run "windsnap doctor" on one of its edges.`}); o.Title == "No link" {
 			o.Since = f.LastContact

@@ -85,7 +85,7 @@ func (m *stateMaker) states(ctx context.Context, hook *model.Webhook) ([]api.Tur
 		}
 		add(0, farm.Name, len(tested) > 0)
 		for _, turbine := range farm.Turbines {
-			add(turbine.ID, turbine.Name, tested[turbine.ID])
+			add(turbine.ID, turbine.Name, slices.Contains(tested, turbine.ID))
 		}
 	}
 	return states, changed, nil
@@ -95,31 +95,15 @@ func worstFirst(a, b model.Alert) int {
 	return cmp.Or(cmp.Compare(b.Severity, a.Severity), cmp.Compare(a.Time, b.Time), cmp.Compare(a.ID(), b.ID()))
 }
 
-// testedTurbines has those on which some rule that could ring at a webhook is testing a value now.
-func (s *Server) testedTurbines(config *records.Config, farm *catalog.Farm, heard *model.Farm, hook *model.Webhook) map[int]bool {
-	shelves, tested := records.Shelves(s.Backend.Shelves()).InForce(sample.Now()), map[int]bool{}
-	statuses := make(map[int]*records.RuleStatus, len(heard.Rules))
-	for i := range heard.Rules {
-		statuses[heard.Rules[i].Rule] = &heard.Rules[i]
+// testedTurbines has those that are watched by some rule that could ring at a webhook.
+func (s *Server) testedTurbines(config *records.Config, farm *catalog.Farm, heard *model.Farm, hook *model.Webhook) (all []int) {
+	for _, turbine := range farm.Turbines {
+		all = append(all, turbine.ID)
 	}
-	for i := 0; i < len(config.Rules) && len(tested) < len(farm.Turbines); i++ {
-		rule := &config.Rules[i]
-		status, tests := statuses[rule.ID], rule.Plan.Tests
-		if status == nil || status.Watched == 0 || !rule.Rings() || rule.Test || !hook.TakesRule(rule.ID) || len(tests) > 0 && tests[len(tests)-1].Severity < hook.Severity {
-			continue
-		}
-		turbines := rule.Plan.Watched(config.Catalog, farm.ID)
-		left := shelves.Quieted(rule, farm.ID, turbines)
-		for _, blind := range status.Blind {
-			left = slices.Concat(left, blind)
-		}
-		for _, turbine := range turbines {
-			if !tested[turbine] && !slices.Contains(left, turbine) {
-				tested[turbine] = true
-			}
-		}
-	}
-	return tested
+	return without(all, notWatched(all, config, records.Shelves(s.Backend.Shelves()).InForce(sample.Now()), heard, func(rule *records.Rule) bool {
+		tests := rule.Plan.Tests
+		return hook.TakesRule(rule.ID) && (len(tests) == 0 || tests[len(tests)-1].Severity >= hook.Severity)
+	}))
 }
 
 // withAlerts completes a state with its active alerts, the worst first.

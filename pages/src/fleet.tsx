@@ -5,7 +5,7 @@ import { Card, Meter, Tag, Twisty } from "./lib/parts";
 import { useTitle } from "./lib/router";
 import { useSite } from "./lib/site";
 import type { Farm, Fleet, Machine } from "./lib/types";
-import { isWatchedWhole, unwatched } from "./lib/unwatched";
+import { countUnwatched, isWatchedWhole, unwatched } from "./lib/unwatched";
 import { between, bytes, capital, count, duration, number, sentence, when } from "./lib/words";
 import { Outages } from "./outages";
 import { SilentTurbines } from "./sensors";
@@ -24,8 +24,8 @@ const alertingTags = { yes: <Tag tone="good">Yes</Tag>, no: <Tag tone="bad">No</
 function Watching({ farm }: { farm: Farm }): VNode {
   if (farm.alerting !== "yes" || isWatchedWhole(farm)) return alertingTags[farm.alerting];
   if (farm.no_rule) return <Tag tone="warn">No rule covers it</Tag>;
-  const left = farm.turbines - (farm.uncovered_turbines?.length ?? 0) - (farm.shelved_turbines?.length ?? 0);
-  return <Tag tone="warn">{left ? `Only ${count(left)} of ${count(farm.turbines, "turbine")}` : "No turbine"}</Tag>;
+  const left = farm.turbines - countUnwatched(farm);
+  return <Tag tone="warn">{left > 0 ? `Only ${count(left)} of ${count(farm.turbines, "turbine")}` : "No turbine"}</Tag>;
 }
 
 const MachineState = ({ machine: m }: { machine: Machine }) => (

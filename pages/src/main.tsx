@@ -13,7 +13,7 @@ import { HandoverPage } from "./handover";
 import { call, query, signedOut, useLoad } from "./lib/api";
 import { learnNames } from "./lib/names";
 import { Field, Problem, useAction } from "./lib/parts";
-import { holdPress } from "./lib/presses";
+import { dropStrayClick, holdPress } from "./lib/presses";
 import { useAddress, useTitle } from "./lib/router";
 import { SiteContext } from "./lib/site";
 import type { Catalog, CatalogFarm, Fleet, Node, SignInWays } from "./lib/types";
@@ -131,3 +131,4 @@ function App() {
 
 render(<App />, document.getElementById("app")!);
 addEventListener("pointerdown", holdPress);
+addEventListener("click", dropStrayClick, { capture: true });

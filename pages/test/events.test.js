@@ -93,7 +93,7 @@ test("events are searched by code, turbine and time", async () => {
     [`${shown(103)},turbine 1`, `${shown(100)},turbine 1`, `${shown(50)},turbine 2`]));
   const csv = await page.evaluate(async (href) => (await fetch(href)).text(), await page.getByRole("link", { name: "CSV" }).getAttribute("href"));
   assert.match(csv, new RegExp(`${shown(50)}.000,,1,2,alarm code,change,3130,pitch fault,0,no alarm,`));
-  await page.getByLabel("To", { exact: true }).fill(new Date(start - 86_400_000).toISOString().slice(0, 10));
+  await page.getByLabel("To (UTC)").fill(new Date(start - 86_400_000).toISOString().slice(0, 10));
   await page.getByLabel("From").fill(new Date(start - 86_400_000).toISOString().slice(0, 10));
   await press("Search");
   await see("No change is listed for that time.");

@@ -74,11 +74,14 @@ export async function amend(pattern, change, on = page) {
     await route.fulfill({ response, json });
   });
 }
-/** Opens turbine 1's sensors. The page asks the farm only once, and a starved one may not answer in time, so this asks again as a user would. */
+/** Opens turbine 1's sensors. The page asks the farm only once, and a starved one may not answer in time, so after that alone this asks again, as a user would. */
 export const openSensors = (on = page) => soon(async () => {
   await on.goto(`${site.hq}/sensors?farm=1&turbine=1`);
   await on.locator(".sensors, .problem").first().waitFor();
-  assert.ok(await on.locator(".sensors").count(), await on.locator("main").innerText());
+  if (await on.locator(".sensors").count()) return;
+  const shown = await on.locator("main").innerText();
+  assert.doesNotMatch(shown, /farm 1 did not answer within/i);
+  throw new Error(shown); // No assertion, so that it is not tried again.
 });
 export const drawn = (on = page) => on.waitForFunction(() => document.querySelector(".plot canvas") && !document.querySelector(".plot[aria-busy=true]"));
 export const watching = (id) => until("the farm to run the rule", async () => (await site.api("GET", `/rules/${id}`)).coverage.summary.match(/^watching (\d+) of \1 (turbine|station)s?(; a shelf [^;]*)?$/));

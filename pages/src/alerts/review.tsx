@@ -44,7 +44,7 @@ export function Reviews({ alerts }: { alerts: Alert[] }): VNode {
 export interface Reviewing { fields: VNode; unsaved: boolean; ready: boolean; choose(verdict: string): void; save(): Promise<void> }
 
 /** refresh fetches the alerts again, after a save or its refusal. */
-export function useReview(alerts: Alert[], refresh: () => void): Reviewing {
+export function useReview(alerts: Alert[], refresh: () => unknown): Reviewing {
   const [draft, setDraft] = useDraft<ReviewDraft>(`/alerts/${alerts[0].id}${alerts.length > 1 ? " flood" : ""}`);
   const [saving, setSaving] = useState(false);
   const newest = newestOf(alerts), common = agreed(alerts);
@@ -58,8 +58,8 @@ export function useReview(alerts: Alert[], refresh: () => void): Reviewing {
       await changeAlerts("PATCH", "review", alerts, { ...draft!.changes, seen: draft!.seen, check: true });
       setDraft();
     } finally {
+      await refresh();
       setSaving(false);
-      refresh();
     }
   };
   const fields = (

@@ -68,19 +68,27 @@ function Row({ alert: a, children }: { alert: Alert; children?: VNode | false })
 }
 
 function Alerts({ of: c, change }: Part): VNode {
-  const { operates } = useSite();
-  const { busy, error, run } = useAction();
+  const { operates, showDialog } = useSite();
   const [shown, more] = useMore(c.alerts.toReversed(), 50), [linked, moreLinked] = useMore(c.snapshots.toReversed(), 10);
-  const remove = (id: string) => operates && <button class="small" disabled={busy} onClick={() => run(() => change({ remove: [id] }))}>Remove</button>;
+  const ask = (id: string, a?: Alert): void => {
+    const isLike = (other: Alert): boolean => !!a && other.rule === a.rule && other.turbine === a.turbine && other.time > a.time;
+    const followers = c.taken_in.includes(id) ? [] : c.alerts.filter((other) => c.taken_in.includes(other.id) && (!a || isLike(other)));
+    showDialog(
+      <FormDialog title="Remove this alert from the case" verb="Remove" act={() => change({ remove: [id] })}>
+        <p>{a ? `${ruleName(a)}, ${place(a)}, at ${when(a.time)} UTC` : `Alert ${id}`}.{c.hold && " The case's hold will no longer keep it."}</p>
+        {followers.length > 0 && <p><b>Alerts that were taken in only because of this one leave with it: up to {count(followers.length)} of those listed.</b></p>}
+      </FormDialog>,
+    );
+  };
+  const remove = (id: string, a?: Alert) => operates && <button class="small" onClick={() => ask(id, a)}>Remove…</button>;
   return (
     <>
       <Card title="Alerts" id="alerts" aside={sizeOf(c)}>
-        <Problem error={error} />
         {c.gone.map((id) => <p key={id} class="body">Headquarters no longer has alert {id}. {remove(id)}</p>)}
         {c.alerts.length === 0 ? <p class="empty">Press Case… beside an alert to add it.</p> : (
           <table class="cases">
             <thead><tr><th>Severity</th><th>Time (UTC)</th><th>Where</th><th>What</th><th class="num">Value</th><th>Now</th><th>Snapshot</th><th /></tr></thead>
-            <tbody>{shown.map((a) => <Row key={a.id} alert={a}><>{c.taken_in.includes(a.id) && <span class="quiet">Taken in </span>}{remove(a.id)}</></Row>)}</tbody>
+            <tbody>{shown.map((a) => <Row key={a.id} alert={a}><>{c.taken_in.includes(a.id) && <span class="quiet">Taken in </span>}{remove(a.id, a)}</></Row>)}</tbody>
           </table>
         )}
         {more}

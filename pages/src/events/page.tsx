@@ -1,7 +1,8 @@
 // The Events page: changes of codes, states and switches, by turbine, code and time.
 import type { VNode } from "preact";
+import { useRef } from "preact/hooks";
 import { prefix, query, useLoad } from "../lib/api";
-import { Card, Field, fieldsOf, Problem } from "../lib/parts";
+import { Card, Field, Problem } from "../lib/parts";
 import { go, useTitle } from "../lib/router";
 import { useSite } from "../lib/site";
 import { TurbineSelect } from "../lib/turbines";
@@ -32,17 +33,20 @@ export function EventsPage({ search }: { search: URLSearchParams }): VNode {
   const farm = Number(search.get("farm")), turbines = asked.turbine.map(Number);
   // A field that has not been touched keeps what the address has, such as an instant or several codes.
   const shown = (name: string) => (name === "since" || name === "until" ? asked[name].join().slice(0, 10) : asked[name].join(", "));
-  const submit = (e: SubmitEvent) => go(address(Object.fromEntries(Object.entries(fieldsOf(e))
-    .filter(([name, value]) => value !== shown(name)).map(([name, value]) => [name, value.split(",").map((part) => part.trim())]))));
-  const input = (name: string, more: object) => <input name={name} key={shown(name)} defaultValue={shown(name)} {...more} />;
+  const form = useRef<HTMLFormElement>(null);
+  const typed = () => [...new FormData(form.current!)].filter(([name, value]) => value !== shown(name));
+  /** Every new search takes in what has been typed, so that the form never shows one that has not been run. */
+  const find = (changes: Record<string, string | number | string[]> = {}): void =>
+    go(address({ ...Object.fromEntries(typed().map(([name, value]) => [name, String(value).split(",").map((part) => part.trim())])), ...changes }));
+  const input = (name: string, more: object) => <input name={name} key={search.toString()} defaultValue={shown(name)} {...more} />;
   return (
     <>
       <div class="title">
         <h1>Events</h1>
-        <form class="filters" role="search" onSubmit={submit}>
+        <form class="filters" role="search" ref={form} onSubmit={(e) => (e.preventDefault(), find())}>
           {farms.length > 1 && (
             <Field label="Farm">
-              <select value={farm || ""} onInput={(e) => go(address({ farm: e.currentTarget.value, turbine: "" }))}>
+              <select value={farm || ""} onInput={(e) => find({ farm: e.currentTarget.value, turbine: "" })}>
                 <option value="">All</option>{farms.map((f) => <option value={f.id}>Farm {f.id} {f.name}</option>)}
               </select>
             </Field>
@@ -50,18 +54,18 @@ export function EventsPage({ search }: { search: URLSearchParams }): VNode {
           <Field label="Turbine">
             <TurbineSelect
               farms={farm ? [farm] : undefined} none={turbines.length > 1 ? turbinesOf(farm, turbines) : "All"} value={{ farm, turbine: turbines.length === 1 ? turbines[0] : 0 }}
-              choose={(to) => go(address({ farm: to.farm || farm || "", turbine: to.turbine || "" }))}
+              choose={(to) => find({ farm: to.farm || farm || "", turbine: to.turbine || "" })}
             />
           </Field>
           <Field label="Show">
-            <select value={asked.only.join()} onInput={(e) => go(address({ only: e.currentTarget.value }))}>
+            <select value={asked.only.join()} onInput={(e) => find({ only: e.currentTarget.value })}>
               <option value="">All</option><option value="codes">Codes and states</option><option value="switches">Switches</option>
             </select>
           </Field>
           <Field label="Sensor">{input("sensor", { list: "event-sensors", placeholder: "All" })}</Field>
           <Field label="Code or word">{input("code", { list: "event-codes", placeholder: "Any" })}</Field>
-          <Field label="From">{input("since", { type: "date" })}</Field>
-          <Field label="To">{input("until", { type: "date" })}</Field>
+          <Field label="From (UTC)">{input("since", { type: "date" })}</Field>
+          <Field label="To (UTC)">{input("until", { type: "date" })}</Field>
           <Choices catalog={catalog} />
           <button class="primary">Search</button>
           <span class="buttons last"><a class="button" href={prefix + address({ format: "excel" })} download>CSV</a></span>
@@ -70,10 +74,10 @@ export function EventsPage({ search }: { search: URLSearchParams }): VNode {
       <Problem error={error} />
       {data && (
         <Card title="Codes, states and switches" id="events" aside={`${day(data.since)} ${clock(data.since)} to ${day(data.until)} ${clock(data.until)} UTC`}>
-          <Hidden sensors={asked.except} show={() => go(address({ except: "" }))} />
+          <Hidden sensors={asked.except} show={() => find({ except: "" })} />
           {!data.events.length && <p class="lead">No change is listed for that time.</p>}
           {data.more_gaps && <p class="lead">Only the newest gaps fit. To see the others, search a shorter time or one turbine.</p>}
-          <EventTable entries={entriesOf(data)} hasPlaces={turbines.length !== 1} hide={(sensors) => go(address({ except: [...asked.except, ...sensors] }))} />
+          <EventTable entries={entriesOf(data)} hasPlaces={turbines.length !== 1} hide={(sensors) => find({ except: [...asked.except, ...sensors] })} />
           {data.next && <p class="lead"><a class="button" href={address({ page: data.next })} onClick={() => scrollTo(0, 0)}>Older</a></p>}
         </Card>
       )}

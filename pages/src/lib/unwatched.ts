@@ -1,8 +1,12 @@
-// Where nothing can ring, however well a farm works.
+// Words for where nothing can ring, which the fleet's answer lists.
 import type { Farm } from "./types";
 import { numbered, turbinesOf } from "./words";
 
-export const isWatchedWhole = (farm: Farm): boolean => !farm.no_rule && !farm.uncovered_turbines && !farm.shelved_turbines;
+const reasons = [["uncovered_turbines", "no rule covers"], ["shelved_turbines", "every rule is shelved on"], ["blind_turbines", "no rule that rings is testing"]] as const;
+
+export const countUnwatched = (farm: Farm): number => reasons.reduce((sum, [list]) => sum + (farm[list]?.length ?? 0), 0);
+
+export const isWatchedWhole = (farm: Farm): boolean => !farm.no_rule && !countUnwatched(farm);
 
 /** "farms 2–3", or "turbines 2–3 of farm 1". With a turbine, only that one counts. */
 function placesOf(farms: Farm[], listed: (farm: Farm) => number[] | undefined, turbine: number): string | undefined {
@@ -14,6 +18,8 @@ function placesOf(farms: Farm[], listed: (farm: Farm) => number[] | undefined, t
 
 /** A clause for each reason, such as "no rule covers farm 2". */
 export function unwatched(farms: Farm[], turbine = 0): string[] {
-  const uncovered = placesOf(farms, (farm) => farm.uncovered_turbines, turbine), shelved = placesOf(farms, (farm) => farm.shelved_turbines, turbine);
-  return [...(uncovered ? [`no rule covers ${uncovered}`] : []), ...(shelved ? [`every rule is shelved on ${shelved}`] : [])];
+  return reasons.flatMap(([list, words]) => {
+    const places = placesOf(farms, (farm) => farm[list], turbine);
+    return places ? [`${words} ${places}`] : [];
+  });
 }

@@ -68,7 +68,7 @@ export function WhyNot({ rule }: { rule: Rule }) {
   const { data, error, settled } = useLoad<Probe[]>(at && `/rules/${rule.id}/probe${query({ ...at })}`, { every: 2000 });
   return (
     <Card title="Why didn't it fire?">
-      <form class="buttons body" onSubmit={(e) => setAt(placeFrom(fieldsOf(e).place))}>
+      <form class="buttons body" onInput={() => setAt(undefined)} onSubmit={(e) => setAt(placeFrom(fieldsOf(e).place))}>
         <TurbineSelect name="place" farms={rule.coverage!.farms.map((f) => f.farm)} />
         <button>Show each step now</button>
         {at && !settled && <span class="quiet">Asking the farm…</span>}
