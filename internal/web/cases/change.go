@@ -120,6 +120,9 @@ func (e *edit) apply(k *model.Case, now sample.Time) error {
 		if a.ByHand == nil {
 			own.Rule = a.Rule
 		}
+		if a.Key.Turbine == 0 {
+			own.Feeder = a.Key.Feeder
+		}
 		if k.LeftOut = slices.DeleteFunc(k.LeftOut, func(out records.AlertID) bool { return out == id }); !k.IsAdded(id) {
 			k.Added = append(k.Added, own)
 		}

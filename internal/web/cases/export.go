@@ -26,10 +26,17 @@ const (
 	mostTrendSensors = 64
 )
 
-// subject is one turbine that a case's alerts are about.
+// subject is one turbine that a case's alerts are about, as their catalogues had it. It may since have left the layout.
 type subject struct {
+	name        string
 	rules       []int
-	read, saved []sample.KindID
+	read, saved []pastKind
+}
+
+// pastKind is a kind as some version of the catalogue had it.
+type pastKind struct {
+	cat *catalog.Catalog
+	id  sample.KindID
 }
 
 // Export writes a case as one signed zip.
@@ -94,22 +101,18 @@ func (s *Server) gather(c *serve.Call, k *model.Case, job *export.CaseJob, cat *
 	} else if len(members) > api.MaxCaseAlerts {
 		return serve.BadRequest("one export has at most %s: choose some with since and until", api.Count(api.MaxCaseAlerts, "alert"))
 	}
-	if len(members) == 0 || cat.Farm(k.Farm) == nil {
+	if len(members) == 0 {
 		return nil
 	}
 	from := trend.PeriodOf(max(0, min(members[0].Time, sample.Time(job.At))-reach))
 	span := sample.Span{From: from.Start(), To: min(sample.Time(job.At), members[len(members)-1].Time+reach)}
 	job.Span = serve.SpanOf(span)
-	subjects, own := s.subjectsOf(members), map[string]bool{}
+	subjects, own := s.subjectsOf(members, cat), map[string]bool{}
 	for _, a := range job.Case.Alerts {
 		own[a.ID] = true
 	}
 	var others []model.Alert
 	for _, id := range slices.Sorted(maps.Keys(subjects)) {
-		turbine := cat.Farm(k.Farm).Turbine(id)
-		if turbine == nil {
-			continue
-		}
 		found, err := s.Backend.Alerts(c.Context(), model.Query{Farm: k.Farm, Turbine: id, Since: span.From, Until: span.To, Limit: maxOthers + len(own) + 1})
 		if err != nil {
 			return err
@@ -117,14 +120,14 @@ func (s *Server) gather(c *serve.Call, k *model.Case, job *export.CaseJob, cat *
 		others = (&model.Query{Limit: maxOthers + 1}).Select(slices.Values(slices.Concat(others, slices.DeleteFunc(found, func(a model.Alert) bool { return own[a.ID().String()] }))))
 		q := store.Query{Farm: k.Farm, Turbines: []int{id}, From: from, To: trend.PeriodOf(span.To) + 1, Step: 1}
 		job.Turbines = append(job.Turbines, export.CaseTurbine{
-			ID: id, Name: turbine.Name,
+			ID: id, Name: subjects[id].name,
 			Trends: func(visit func(kind *catalog.Kind, rows []api.TrendRow, isRead bool) error) error {
-				return s.trendsOf(c, cat, q, subjects[id], visit)
+				return s.trendsOf(c, q, subjects[id], visit)
 			},
 			Watching: func() (all []export.Watching, err error) {
 				for _, rule := range subjects[id].rules {
 					if err := s.Compute(c, func() error {
-						some, err := s.watching(c, cat, q, rule, span)
+						some, err := s.watching(c, q, rule, span)
 						all = append(all, some...)
 						return err
 					}); err != nil {
@@ -148,13 +151,22 @@ func addOnce[T comparable](list *[]T, items ...T) {
 }
 
 // subjectsOf returns them by turbine. An alert of a feeder or a farm is about all that it has read.
-func (s *Server) subjectsOf(members []model.Alert) map[int]*subject {
-	subjects := map[int]*subject{}
+func (s *Server) subjectsOf(members []model.Alert, present *catalog.Catalog) map[int]*subject {
+	subjects, catalogs := map[int]*subject{}, map[int]*catalog.Catalog{}
 	for i := range members {
 		a := &members[i]
 		scope, err := s.Scope(a)
 		if err != nil || len(scope.Parts) == 0 { // The export says why it has no samples either.
 			continue
+		}
+		if catalogs[scope.Catalog.Version] == nil {
+			catalogs[scope.Catalog.Version] = scope.Catalog.Foreseeing(present)
+		}
+		then := catalogs[scope.Catalog.Version]
+		add := func(list *[]pastKind, kinds []sample.KindID) {
+			for _, kind := range kinds {
+				addOnce(list, pastKind{then, kind})
+			}
 		}
 		turbines := []int{a.Key.Turbine}
 		if a.ByHand != nil {
@@ -165,11 +177,14 @@ func (s *Server) subjectsOf(members []model.Alert) map[int]*subject {
 		for _, id := range turbines {
 			if subjects[id] = cmp.Or(subjects[id], &subject{}); a.ByHand == nil {
 				addOnce(&subjects[id].rules, a.Rule)
-				addOnce(&subjects[id].read, scope.Parts[0].Kinds...)
+				add(&subjects[id].read, scope.Parts[0].Kinds)
+			}
+			if turbine := then.Farm(a.Farm).Turbine(id); turbine != nil {
+				subjects[id].name = turbine.Name
 			}
 			for _, part := range scope.Parts {
 				if part.Farm == a.Farm && slices.Contains(part.Turbines, id) {
-					addOnce(&subjects[id].saved, part.Kinds...)
+					add(&subjects[id].saved, part.Kinds)
 				}
 			}
 		}
@@ -177,19 +192,30 @@ func (s *Server) subjectsOf(members []model.Alert) map[int]*subject {
 	return subjects
 }
 
-// trendsOf visits a turbine's, a kind at a time.
-func (s *Server) trendsOf(c *serve.Call, cat *catalog.Catalog, q store.Query, of *subject, visit func(kind *catalog.Kind, rows []api.TrendRow, isRead bool) error) error {
-	kinds, sensors := slices.Clone(of.read), 0
+// trendsOf visits a turbine's, a kind at a time. A sensor comes once, as the first of the alerts' catalogues that has it names it.
+func (s *Server) trendsOf(c *serve.Call, q store.Query, of *subject, visit func(kind *catalog.Kind, rows []api.TrendRow, isRead bool) error) error {
+	kinds, given := slices.Clone(of.read), map[catalog.Sensor]bool{}
 	addOnce(&kinds, of.saved...)
-	for i, kind := range kinds {
-		if int(kind) >= len(cat.Kinds) || i >= len(of.read) && sensors+cat.Kinds[kind].Count > mostTrendSensors {
+	for i, past := range kinds {
+		kind, formerIDs := &past.cat.Kinds[past.id], past.cat.Forerunners(past.cat.Farm(q.Farm).Turbine(q.Turbines[0]), past.id)
+		q.Kind, q.Sensors = past.id, nil
+		for sensor := range kind.Count {
+			isGiven := func(former catalog.Forerunner) bool {
+				return former.Places[sensor] >= 0 && given[catalog.Sensor{Kind: former.Kind, Index: former.Places[sensor]}]
+			}
+			if !given[catalog.Sensor{Kind: past.id, Index: sensor}] && !slices.ContainsFunc(formerIDs, isGiven) {
+				q.Sensors = append(q.Sensors, sensor)
+			}
+		}
+		if q.Sensors == nil || i >= len(of.read) && len(given)+len(q.Sensors) > mostTrendSensors {
 			continue
 		}
-		sensors += cat.Kinds[kind].Count
-		q.Kind = kind
-		rows, err := trends.Server{Core: s.Core}.OfKind(c, cat, q)
+		for _, sensor := range q.Sensors {
+			given[catalog.Sensor{Kind: past.id, Index: sensor}] = true
+		}
+		rows, err := trends.Server{Core: s.Core}.OfKind(c, past.cat, q)
 		if err == nil {
-			err = visit(&cat.Kinds[kind], rows, i < len(of.read))
+			err = visit(kind, rows, i < len(of.read))
 		}
 		if err != nil {
 			return err

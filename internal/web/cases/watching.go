@@ -25,24 +25,27 @@ const wholeShare = 0.95
 type witness struct {
 	versions []version
 	status   records.RuleStatus
+	// measured is from the first to the last period with any. Beyond it, trends may have been deleted, or not have come.
+	measured sample.Span
+}
+
+// version is judged by the catalogue of its own time. Each import makes a new version of every rule.
+type version struct {
+	model.RuleChange
+	cat     *catalog.Catalog
+	turbine *catalog.Turbine // It may be nil.
+	covers  bool
+	// inputs has what the rule reads, and then each step's and gate's other sensors, as far as the turbine has those.
+	inputs [][]plan.Sensors
 	// shares has, for each kind and period, the part of its samples that each sensor had. A period with none is left out.
 	shares map[sample.KindID]map[trend.Period][]float64
 	// arrived has the cells of which headquarters has a row of any turbine. A cell crosses the link whole, and
 	// the newest go first, so only those show that this turbine had no sample.
 	arrived map[trend.Cell]bool
-	// measured is from the first to the last period with any. Beyond it, trends may have been deleted, or not have come.
-	measured sample.Span
-}
-
-type version struct {
-	model.RuleChange
-	covers bool
-	// inputs has what the rule reads, and then each step's and gate's other sensors, as far as the turbine has those.
-	inputs [][]plan.Sensors
 }
 
 // watching tells when a rule was watching the turbine of a query.
-func (s *Server) watching(c *serve.Call, cat *catalog.Catalog, q store.Query, rule int, span sample.Span) ([]export.Watching, error) {
+func (s *Server) watching(c *serve.Call, q store.Query, rule int, span sample.Span) ([]export.Watching, error) {
 	history, err := s.fleet.HQ.RuleHistory(c.Context(), rule)
 	if err != nil {
 		return nil, err
@@ -51,43 +54,55 @@ func (s *Server) watching(c *serve.Call, cat *catalog.Catalog, q store.Query, ru
 	if err != nil {
 		return nil, err
 	}
-	w, id := witness{shares: map[sample.KindID]map[trend.Period][]float64{}, arrived: map[trend.Cell]bool{}}, q.Turbines[0]
+	w, id := witness{versions: make([]version, len(history))}, q.Turbines[0]
 	for _, status := range fleet.Farm(q.Farm).Rules {
 		if status.Rule == rule {
 			w.status = status
 		}
 	}
-	for _, change := range history {
+	times := slices.Repeat([]store.Query{q}, len(history)) // Each has the periods of one version.
+	for i, change := range history {
 		then, err := s.fleet.Backend.Catalog(change.Rule.Catalog)
 		if err != nil {
 			return nil, err
 		}
-		v := version{RuleChange: change, covers: then.Farm(q.Farm) != nil && slices.Contains(change.Rule.Plan.Watched(then, q.Farm), id)}
+		v := &w.versions[i]
+		*v = version{
+			RuleChange: change, cat: then, turbine: then.Farm(q.Farm).Turbine(id), covers: slices.Contains(change.Rule.Plan.Watched(then, q.Farm), id),
+			shares: map[sample.KindID]map[trend.Period][]float64{}, arrived: map[trend.Cell]bool{},
+		}
 		if v.covers {
-			v.inputs = inputsOf(&change.Rule.Plan, then, then.Farm(q.Farm).Turbine(id))
+			v.inputs = inputsOf(&change.Rule.Plan, then, v.turbine)
+		}
+		if i > 0 {
+			times[i].From = max(q.From, trend.PeriodOf(change.At))
+		}
+		if i+1 < len(history) {
+			times[i].To = min(q.To, trend.PeriodOf(history[i+1].At)+1)
 		}
 		for _, input := range slices.Concat(v.inputs...) {
-			q.Kind = input.Kind
-			if err := s.countSamples(c, &w, cat, q); err != nil {
+			times[i].Kind = input.Kind
+			if err := s.countSamples(c, &w, v, times[i]); err != nil {
 				return nil, err
 			}
 		}
-		w.versions = append(w.versions, v)
 	}
-	if err := s.findArrived(c, &w, cat, q.Farm); err != nil {
-		return nil, err
+	for i := range w.versions {
+		if err := s.findArrived(c, &w.versions[i], times[i], w.measured); err != nil {
+			return nil, err
+		}
 	}
 	return w.spans(rule, span), nil
 }
 
 // findArrived looks at the other turbines' rows, wherever this one has no sample between some that it has.
-func (s *Server) findArrived(c *serve.Call, w *witness, cat *catalog.Catalog, farm int) error {
+func (s *Server) findArrived(c *serve.Call, v *version, q store.Query, measured sample.Span) error {
 	found := errors.New("found")
-	for kind, shares := range w.shares {
-		for p := trend.PeriodOf(w.measured.From); p.Start() < w.measured.To; p++ {
+	for kind, shares := range v.shares {
+		for p := max(q.From, trend.PeriodOf(measured.From)); p < q.To && p.Start() < measured.To; p++ {
 			err := found
 			if shares[p] == nil {
-				err = store.Follow(c.Context(), s.Backend.ReadTrends, cat, store.Query{Farm: farm, Kind: kind, From: p, To: p + 1, Step: 1}, func(row *trend.Row) error {
+				err = store.Follow(c.Context(), s.Backend.ReadTrends, v.cat, store.Query{Farm: q.Farm, Kind: kind, From: p, To: p + 1, Step: 1}, func(row *trend.Row) error {
 					if slices.ContainsFunc(row.Stats, func(stat trend.Stat) bool { return stat.Imported }) {
 						return nil
 					}
@@ -95,7 +110,7 @@ func (s *Server) findArrived(c *serve.Call, w *witness, cat *catalog.Catalog, fa
 				})
 			}
 			if errors.Is(err, found) {
-				w.arrived[trend.Cell{Period: p, Kind: kind}] = true
+				v.arrived[trend.Cell{Period: p, Kind: kind}] = true
 			} else if err != nil {
 				return err
 			}
@@ -120,20 +135,20 @@ func inputsOf(p *plan.Plan, cat *catalog.Catalog, turbine *catalog.Turbine) (inp
 	return inputs
 }
 
-func (s *Server) countSamples(c *serve.Call, w *witness, cat *catalog.Catalog, q store.Query) error {
-	if w.shares[q.Kind] != nil || int(q.Kind) >= len(cat.Kinds) {
+func (s *Server) countSamples(c *serve.Call, w *witness, v *version, q store.Query) error {
+	if v.shares[q.Kind] != nil || q.From >= q.To {
 		return nil
 	}
-	kind, shares := &cat.Kinds[q.Kind], map[trend.Period][]float64{}
-	w.shares[q.Kind] = shares
+	kind, shares := &v.cat.Kinds[q.Kind], map[trend.Period][]float64{}
+	v.shares[q.Kind] = shares
 	expected := trend.Period(1).Start().Seconds()
 	if !kind.OnChange {
-		expected = max(1, expected*cat.Hz(cat.Farm(q.Farm).Turbine(q.Turbines[0]), q.Kind))
+		expected = max(1, expected*v.cat.Hz(v.turbine, q.Kind))
 	}
 	for i := range kind.Count {
 		q.Sensors = append(q.Sensors, i)
 	}
-	return store.Follow(c.Context(), s.Backend.ReadTrends, cat, q, func(row *trend.Row) error {
+	return store.Follow(c.Context(), s.Backend.ReadTrends, v.cat, q, func(row *trend.Row) error {
 		of := make([]float64, kind.Count)
 		for i := range of {
 			if stat := row.Stat(i); !stat.Imported {
@@ -200,19 +215,43 @@ func (w *witness) at(v *version, t sample.Time) (state, reason string) {
 		return export.NotKnown, "the farm lost some of the rule's input or alerts"
 	case !w.measured.Has(t + 1):
 		return export.NotKnown, "headquarters has no measured trends of its sensors for this time"
+	case w.isRedeclared(v, trend.PeriodOf(t)):
+		return export.NotKnown, "an import changed its sensors within these ten minutes, so their counts of samples don't tell"
 	}
-	return w.bySamples(v, trend.PeriodOf(t))
+	return v.bySamples(trend.PeriodOf(t))
+}
+
+// isRedeclared reports whether a version's inputs had another rate or count, or were not there, for some of a period.
+func (w *witness) isRedeclared(v *version, period trend.Period) bool {
+	for i := range w.versions {
+		other := &w.versions[i]
+		if other.cat.Version == v.cat.Version || other.At >= (period+1).Start() || i+1 < len(w.versions) && w.versions[i+1].At <= period.Start() {
+			continue
+		}
+		if slices.ContainsFunc(slices.Concat(v.inputs...), func(s plan.Sensors) bool { return v.declared(s.Kind) != other.declared(s.Kind) }) {
+			return true
+		}
+	}
+	return false
+}
+
+// declared gives a kind's count and rate on the turbine.
+func (v *version) declared(kind sample.KindID) [2]float64 {
+	if !v.cat.Has(v.turbine, kind) {
+		return [2]float64{}
+	}
+	return [2]float64{float64(v.cat.Kinds[kind].Count), v.cat.Hz(v.turbine, kind)}
 }
 
 // bySamples judges a period in which a version was in force.
-func (w *witness) bySamples(v *version, period trend.Period) (state, reason string) {
+func (v *version) bySamples(period trend.Period) (state, reason string) {
 	p, isWhole, isKnown := &v.Rule.Plan, true, true
 	for _, input := range v.inputs {
-		if slices.ContainsFunc(input, func(s plan.Sensors) bool { return !w.arrived[trend.Cell{Period: period, Kind: s.Kind}] }) {
+		if slices.ContainsFunc(input, func(s plan.Sensors) bool { return !v.arrived[trend.Cell{Period: period, Kind: s.Kind}] }) {
 			isKnown = false
 			continue
 		}
-		least, most := w.extremes(input, period)
+		least, most := v.extremes(input, period)
 		if most == 0 && p.LongestSilence() > 0 {
 			return export.Partly, "the trends have no good sample of an input, so at most silence could be tested"
 		} else if most == 0 {
@@ -239,10 +278,10 @@ func (w *witness) bySamples(v *version, period trend.Period) (state, reason stri
 }
 
 // extremes returns the least and the most that any of some sensors had of its samples.
-func (w *witness) extremes(input []plan.Sensors, period trend.Period) (least, most float64) {
+func (v *version) extremes(input []plan.Sensors, period trend.Period) (least, most float64) {
 	least = 1
 	for _, sensors := range input {
-		shares := w.shares[sensors.Kind][period]
+		shares := v.shares[sensors.Kind][period]
 		if shares == nil {
 			least = 0
 		}

@@ -45,6 +45,7 @@ type Case struct {
 type CaseAlert struct {
 	ID            records.AlertID
 	Turbine, Rule int // Rule is zero for a snapshot by hand.
+	Feeder        int `cbor:",omitempty"` // Of an alert about one. Releases before 0.7.0 stored none, and such a case takes in every feeder's.
 	Time          sample.Time
 	// Until is the time up to which it takes in the later alerts of its turbine and rule.
 	Until sample.Time `cbor:",omitempty"`
@@ -73,7 +74,7 @@ func (c *Case) Has(a *Alert) bool {
 		if own.Time == a.Time && own.ID == a.ID() {
 			return true
 		}
-		follows = follows || own.Rule == a.Rule && own.Turbine == a.Key.Turbine && own.Time < a.Time && a.Time <= own.Until
+		follows = follows || own.Rule == a.Rule && own.Turbine == a.Key.Turbine && cmp.Or(own.Feeder, a.Key.Feeder) == a.Key.Feeder && own.Time < a.Time && a.Time <= own.Until
 	}
 	return follows && a.ByHand == nil && !slices.Contains(c.LeftOut, a.ID())
 }

@@ -90,7 +90,7 @@ func (s *Server) prepare(c *serve.Call, job *export.Job, filter streamFilter, op
 		return serve.NotFound("no stream of the snapshot passes all of those filters")
 	}
 	job.Status.Filtered = len(job.Streams) < len(all)
-	job.Events = trends.Server{Core: s.Core}.EventsBefore(c, job.Streams, job.Window())
+	job.Events = trends.Server{Core: s.Core}.EventsBefore(c, job.Picture.Catalog, job.Streams, job.Window())
 	var release func()
 	if job.Cores, release, err = s.reserve(c, job.Picture, job.Streams, tableBytes); err != nil {
 		return err

@@ -65,9 +65,9 @@ func (s Server) Events(c *serve.Call) error {
 	return s.Send(c, "application/json", append(answer, '\n'))
 }
 
-// EventsBefore returns those of some streams' turbines, in a window and the day before it. What can't be had is a gap.
+// EventsBefore returns those of some streams' turbines, in a window and the day before it, by the catalogue of that time. What can't be had is a gap.
 // If they don't fit a page, codes have one and switches another, since switches would crowd out the codes.
-func (s Server) EventsBefore(c *serve.Call, streams []assemble.StreamID, window sample.Span) []api.EventLog {
+func (s Server) EventsBefore(c *serve.Call, then *catalog.Catalog, streams []assemble.StreamID, window sample.Span) []api.EventLog {
 	search := eventSearch{span: sample.Span{From: window.From - dayBefore, To: window.To}, limit: api.MaxEvents}
 	turbines := map[int][]int{}
 	for _, id := range streams {
@@ -81,7 +81,8 @@ func (s Server) EventsBefore(c *serve.Call, streams []assemble.StreamID, window 
 	config, err := s.Config()
 	find := func(only string) (page api.EventLog) {
 		if err == nil {
-			search.cat, search.sensors = config.Catalog, allEventSensors(config.Catalog)
+			search.cat = then.Foreseeing(config.Catalog)
+			search.sensors = allEventSensors(search.cat)
 			search.keepOnly(only)
 			page, err = s.findEvents(c, &search)
 		}

@@ -8,12 +8,8 @@ import (
 	"github.com/windsnap/windsnap/internal/web/serve"
 )
 
-// OfKind returns the rows of all the sensors of a query's kind. It takes its own turns on a processor.
+// OfKind returns the rows of a query's sensors. It takes its own turns on a processor.
 func (s Server) OfKind(c *serve.Call, cat *catalog.Catalog, q store.Query) (all []api.TrendRow, err error) {
-	q.Sensors = make([]int, cat.Kinds[q.Kind].Count)
-	for i := range q.Sensors {
-		q.Sensors[i] = i
-	}
 	read := func(q store.Query) ([]api.TrendRow, error) { return s.read(c, cat, q) }
 	for rows, err := range fair.InOrder(c.Context(), s.Share(c), inTurns([]store.Query{q}), read) {
 		if err != nil {

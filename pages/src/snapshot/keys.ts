@@ -11,6 +11,7 @@ let taker: (() => void) | "coming" | undefined;
 function pressed(e: KeyboardEvent): void {
   if (e.key === "Escape") return reset();
   const target = e.target as Element, isInBox = !!target.closest("input:not([type=radio], [type=checkbox]), textarea, select");
+  if (isInBox && isOff) reset();
   const isSending = e.key === "Enter" && (e.ctrlKey || e.metaKey) && (!isInBox || !!target.closest("#verdict"));
   const isPlain = e.key.length === 1 && !(e.ctrlKey || e.metaKey || e.altKey || isInBox) && (e.key !== " " || isOff);
   if (!taker || !(isSending || isPlain) || document.querySelector("dialog[open]")) return;
@@ -29,7 +30,6 @@ function reset(): void {
 
 addEventListener("keydown", pressed);
 addEventListener("pointerdown", reset);
-addEventListener("input", reset);
 
 /** Forgets the keys that were typed ahead, since what they were meant for has not come about. */
 export const dropKeys = (): void => void (waiting = []);
