@@ -94,7 +94,7 @@ func (a *archive) add(b *bundle) error {
 			Name: e.Name, Method: e.method, CRC32: e.crc, CreatorVersion: zipVersion, ReaderVersion: zipVersion, Flags: utf8Names,
 			CompressedSize64: uint64(len(e.body)), UncompressedSize64: uint64(e.Size),
 		}
-		h.SetMode(0o644) // That marks it as Unix's. unzip converts the names of one that is marked as MS-DOS's.
+		h.SetMode(0o644)     // That marks it as Unix's. unzip converts the names of one that is marked as MS-DOS's.
 		h.SetModTime(a.date) //nolint:staticcheck // CreateRaw ignores Modified.
 		w, err := a.zip.CreateRaw(h)
 		if err != nil {
