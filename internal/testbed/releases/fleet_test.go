@@ -29,12 +29,12 @@ import (
 
 // commits has each earlier release's. Programs are named by their releases, and lie in programs.
 var (
-	commits  = map[string]string{refused: "0e656414", previous: "6faf387b"}
+	commits  = map[string]string{refused: "0e656414", previous: "6faf387b", last: "cbaa4004"}
 	programs string
 )
 
-// Today's program works beside the previous release, and not beside the one before.
-const refused, previous, today = "0.4.0", "0.5.0", "today"
+// Today's program works beside the last release in every way. It works beside the one previous to that, but for edges of one farm.
+const refused, previous, last, today = "0.4.0", "0.5.0", "0.6.0", "today"
 
 func TestMain(m *testing.M) {
 	programs = must.Get(os.MkdirTemp("", "releases-"))
@@ -82,7 +82,9 @@ type fleet struct {
 type machine struct {
 	*client.API
 	name, address, dir, role string
+	test                     *testing.T
 	process                  *exec.Cmd
+	ended                    chan error
 }
 
 // newFleet starts a fleet of a release, with one turbine and a rule on its oil temp.
@@ -118,7 +120,7 @@ func live(machines []api.Machine) (count int) {
 }
 
 func (f *fleet) add(release, role string, others int) *machine {
-	m := &machine{name: fmt.Sprint(role, others+1), role: role, address: fmt.Sprint(f.subnet, len(f.hq)+len(f.edges)+1), dir: f.TempDir()}
+	m := &machine{name: fmt.Sprint(role, others+1), role: role, address: fmt.Sprint(f.subnet, len(f.hq)+len(f.edges)+1), dir: f.TempDir(), test: f.T}
 	cmd := m.command(context.Background(), release, "init")
 	if len(f.hq) > 0 {
 		request := api.JoinCode{HQ: true}
@@ -162,14 +164,23 @@ func (m *machine) run(release string) {
 	m.process = m.command(context.Background(), release, m.role)
 	m.process.Stdout, m.process.Stderr = out, out
 	must.Do(m.process.Start())
+	m.ended = make(chan error, 1)
+	go func() { m.ended <- m.process.Wait() }()
 }
 
+// stop fails the test if the machine has ended by itself.
 func (m *machine) stop() {
-	if m.process != nil {
-		_ = m.process.Process.Signal(syscall.SIGTERM) // It may have ended already.
-		_ = m.process.Wait()
-		m.process = nil
+	if m.process == nil {
+		return
 	}
+	select {
+	case err := <-m.ended:
+		m.test.Errorf("%s ended by itself: %v", m.name, err)
+	default:
+		_ = m.process.Process.Signal(syscall.SIGTERM) // It may be ending.
+		<-m.ended
+	}
+	m.process = nil
 }
 
 // refusesToGoBack stops a machine, and wants an earlier release to say that a newer one wrote its data, and to end.
