@@ -185,7 +185,7 @@ func (s *Stages) answerSeal(ctx context.Context, request sealRequest) ([]records
 	in.mu.Lock()
 	defer in.mu.Unlock()
 	w := in.windows[request.Alert]
-	if w == nil || w.Edition != request.Edition {
+	if w == nil || w.Edition != request.Edition || len(request.Parts) > len(w.spans) {
 		return nil, errUnmarked
 	}
 	causes := sample.Span{From: w.causes.From, To: w.Time}

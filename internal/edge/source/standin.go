@@ -66,7 +66,7 @@ func (s *Stages) answerStandIn(ctx context.Context, request standInRequest) (rep
 	for _, c := range channels {
 		query.Kinds, query.Span = query.Kinds.Or(sample.KindsOf(c.group.Kind)), query.Span.Hull(c.around(span))
 	}
-	if len(channels) == 0 {
+	if len(channels) == 0 || span.Empty() {
 		return nil, nil
 	}
 	had := s.Keeper.Local(query).Entries

@@ -11,6 +11,9 @@ import (
 
 // takeByHand commits a person's request for a snapshot, and gives it a cut of its own.
 func (a *applier) takeByHand(asked records.Alert) {
+	if asked.ByHand == nil {
+		return
+	}
 	id := asked.ID()
 	if a.Alerts[id] != nil {
 		a.revise(id, func(*Alert) {}) // Headquarters may be asking again, so it must hear that the farm has it.

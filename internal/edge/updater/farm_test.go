@@ -62,6 +62,8 @@ type farm struct {
 	isStuck bool
 	// isDeaf says that release 0.7.0 can't hold the farm's connection.
 	isDeaf bool
+	// garbles, if set, draws a garbled copy to go before each request and each message from headquarters.
+	garbles *rand.Rand
 }
 
 type edge struct {
@@ -175,6 +177,9 @@ func (e *edge) Call(ctx context.Context, to string, r Request) (Reply, error) {
 	if err := records.Unmarshal(records.Marshal(r), &sent); err != nil {
 		return Reply{}, err
 	}
+	if odd, ok := garbled(e.farm, r); ok {
+		_, _ = u.Answer(ctx, odd)
+	}
 	return u.Answer(ctx, sent)
 }
 
@@ -280,6 +285,9 @@ func (f *farm) connect() {
 			}
 		}
 		if f.mu.Unlock(); down != nil {
+			if odd, ok := garbled(f, *down); ok {
+				hear(&odd)
+			}
 			hear(down)
 		}
 	}

@@ -151,7 +151,7 @@ func (s *session) sendList(alerts []*records.Alert, class satlink.Class) error {
 func (s *session) sendByUrgency(alerts []*records.Alert, class satlink.Class) error {
 	var tiers [plan.Critical + 1][]*records.Alert
 	for _, a := range alerts {
-		tier := min(a.Severity, plan.Critical)
+		tier := max(0, min(a.Severity, plan.Critical))
 		if a.Cleared != 0 || len(alerts) <= records.StormAbove {
 			tier = 0
 		}

@@ -72,7 +72,7 @@ func (u *Uplink) Scout(ctx context.Context, round int) error {
 	if len(addrs) == 0 {
 		return errNoAddress
 	}
-	conn, err := u.Dial(ctx, addrs[round%len(addrs)], satlink.Options{MaxBits: u.MaxBits, Scout: true})
+	conn, err := u.Dial(ctx, addrs[uint(round)%uint(len(addrs))], satlink.Options{MaxBits: u.MaxBits, Scout: true})
 	if err != nil {
 		return err
 	}

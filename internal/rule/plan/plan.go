@@ -198,7 +198,12 @@ const (
 )
 
 // String returns the word that the language uses.
-func (s Severity) String() string { return [...]string{"none", "warn", "alert", "critical"}[s] }
+func (s Severity) String() string {
+	if s < Warn || s > Critical {
+		return "none"
+	}
+	return [...]string{"warn", "alert", "critical"}[s-Warn]
+}
 
 // Check is what a test looks for.
 type Check string

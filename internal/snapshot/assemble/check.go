@@ -180,10 +180,10 @@ func (c *checker) holes(filled sample.Spans, told *told) []Hole {
 		}
 		for _, span := range filled.Clip(between) {
 			var last, next *stretch
-			if span.From == between.From {
+			if i > 0 && span.From == between.From {
 				last = &c.list[i-1]
 			}
-			if span.To == between.To {
+			if i < len(c.list) && span.To == between.To {
 				next = &c.list[i]
 				span.To--
 			}

@@ -41,7 +41,8 @@
 //     or clears.
 //   - Those from 72,000,000 to 72,999,999 are the same, with JSON at every QoS, and gateways that go from a certificate
 //     to a token. Those from 86,000,000 to 86,999,999 are like those, but are declared to send oldest first or, from
-//     86,500,000, never to correct.
+//     86,500,000, never to correct. Those from 70,000,000 to 70,999,999 have the stories of the first, with a certificate
+//     that names no gateway in place of that token.
 //   - Those from 73,000,000 to 73,999,999 have an admin correct a slow clock after its alerts, and an edge fail while
 //     the samples move.
 //   - Those from 77,000,000 to 77,999,999 import sheets among their faults: other components, counts and models. They
@@ -55,7 +56,12 @@
 //   - Those from 62,000,000 to 62,999,999 add codes that come, go and chatter, and check the trends and the event log
 //     of every machine: each event is a sample, each change is listed or counted, and each gap is true.
 //   - Those from 63,000,000 to 63,999,999 change farms' settings among their faults, some to a wrong hq. Edges must
-//     restart one at a time, and end with the version in force.
+//     restart one at a time, and end with the version in force. Those from 64,000,000 to 64,999,999 have the same
+//     stories, with no fault beside a restart.
+//   - Those from 94,000,000 to 94,999,999 have sensors as slow as 0.1 Hz, a turbine's gateways at different paces, and
+//     alerts that are milliseconds apart. An edge fails as the windows end. Once calm, a farm must fetch none of its past.
+//   - Those from 95,000,000 to 95,999,999 follow calls between edges, or the link's messages if the seed is odd, with
+//     copies that are stale, or have a part that is empty or out of range. They want only that no machine stops.
 //   - Those from 78,000,000 to 78,999,999 have Sparkplug nodes that send by alias behind bridges, with pools of
 //     connections, overtaken messages, and data that is parked across moves.
 //   - Those from 911,000,000 to 911,999,999 have a backlog that leaps and stalls for minutes.

@@ -63,8 +63,10 @@ type habit struct {
 	atMostOnce, exactlyOnce bool
 	// renewsAt, if set, is when it gets credentials of another name, and connects again with those.
 	renewsAt sample.Time
-	declared gatewayRecord
-	twin     *secondFeed // Set if it sends everything to two edges.
+	// renewsAsStranger has those name no gateway.
+	renewsAsStranger bool
+	declared         gatewayRecord
+	twin             *secondFeed // Set if it sends everything to two edges.
 	// forgetful doesn't report its switch again after a silence.
 	forgetful bool
 	roams     bool // Each message goes to the next edge.

@@ -9,6 +9,7 @@ import (
 
 	"github.com/windsnap/windsnap/internal/base/settings"
 	"github.com/windsnap/windsnap/internal/catalog"
+	"github.com/windsnap/windsnap/internal/net/satlink"
 	"github.com/windsnap/windsnap/internal/sample"
 	"github.com/windsnap/windsnap/internal/testbed/sim"
 )
@@ -54,6 +55,9 @@ type script struct {
 	tapsApart sample.Time
 	// hasCodes gives each turbine sensors with an event log.
 	hasCodes bool
+	// onCall, if set, sees each call between edges, and onLink stands between an edge and headquarters.
+	onCall callTap
+	onLink func(satlink.Conn) satlink.Conn
 	// kinds names what a seed has drawn.
 	kinds  []kind
 	faults []fault

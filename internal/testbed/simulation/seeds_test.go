@@ -29,48 +29,42 @@ func TestSeeds(t *testing.T) {
 			t.Fatalf("-seeds has %q, which is not a seed or a range of them", part)
 		}
 		for seed := first; seed <= last; seed++ {
-			if seed/1_000_000 == firstOfEvents/1_000_000 {
-				t.Run(strconv.FormatUint(seed, 10), func(t *testing.T) { playEvents(t, seed, allowed) })
-				continue
-			}
-			if seed/1_000_000 == firstOfSettings/1_000_000 {
-				t.Run(strconv.FormatUint(seed, 10), func(t *testing.T) { playSettings(t, seed, allowed) })
-				continue
-			}
-			if seed/1_000_000 == firstOfBridges/1_000_000 {
-				t.Run(strconv.FormatUint(seed, 10), func(t *testing.T) { playBridges(t, seed, allowed) })
-				continue
-			}
-			if seed/1_000_000 == firstOfCourses/1_000_000 {
-				t.Run(strconv.FormatUint(seed, 10), func(t *testing.T) { playCourses(t, seed, allowed) })
-				continue
-			}
-			if seed/1_000_000 == firstOfOffsets/1_000_000 {
-				t.Run(strconv.FormatUint(seed, 10), func(t *testing.T) { playOffset(t, seed) })
-				continue
-			}
-			if seed/1_000_000 == firstOfCatchUps/1_000_000 {
-				t.Run(strconv.FormatUint(seed, 10), func(t *testing.T) { playCatchUp(t, seed) })
-				continue
-			}
-			if seed/1_000_000 == firstOfStalls/1_000_000 {
-				t.Run(strconv.FormatUint(seed, 10), func(t *testing.T) { playStall(t, seed) })
-				continue
-			}
-			if seed/1_000_000 == firstOfImports/1_000_000 {
-				t.Run(strconv.FormatUint(seed, 10), func(t *testing.T) { playImports(t, seed, allowed) })
-				continue
-			}
-			if seed/1_000_000 == firstOfLaggingNodes/1_000_000 {
-				t.Run(strconv.FormatUint(seed, 10), func(t *testing.T) { playLaggingNode(t, seed) })
-				continue
-			}
-			if seed/1_000_000 == firstOfTurbines/1_000_000 || seed/1_000_000 == firstOfLastReads/1_000_000 {
-				t.Run(strconv.FormatUint(seed, 10), func(t *testing.T) { playReading(t, seed) })
-				continue
-			}
-			t.Run(strconv.FormatUint(seed, 10), func(t *testing.T) { play(t, draw(seed, allowed), nil, nil) })
+			t.Run(strconv.FormatUint(seed, 10), func(t *testing.T) { playSeed(t, seed, allowed) })
 		}
+	}
+}
+
+// playSeed goes by the seed's range.
+func playSeed(t *testing.T, seed uint64, allowed []kind) {
+	switch seed - seed%1_000_000 {
+	case firstOfEvents:
+		playEvents(t, seed, allowed)
+	case firstOfSettings, firstOfCalmSettings:
+		playSettings(t, seed, allowed)
+	case firstOfBridges:
+		playBridges(t, seed, allowed)
+	case firstOfCourses:
+		playCourses(t, seed, allowed)
+	case firstOfOffsets:
+		playOffset(t, seed)
+	case firstOfCatchUps:
+		playCatchUp(t, seed)
+	case firstOfStalls:
+		playStall(t, seed)
+	case firstOfImports:
+		playImports(t, seed, allowed)
+	case firstOfLaggingNodes:
+		playLaggingNode(t, seed)
+	case firstOfTurbines, firstOfLastReads:
+		playReading(t, seed)
+	case firstOfStrangers:
+		playStrangers(t, seed, allowed)
+	case firstOfPaces:
+		playPaces(t, seed, allowed)
+	case firstOfGarbled:
+		playGarbled(t, seed, nil)
+	default:
+		play(t, draw(seed, allowed), nil, nil)
 	}
 }
 

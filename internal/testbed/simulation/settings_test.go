@@ -21,7 +21,8 @@ import (
 
 // Stories in which an admin changes a farm's settings at headquarters, and its edges restart by themselves.
 
-const firstOfSettings = 63_000_000
+// The second million has the stories of the first, without the anomalies and faults that go with restarts.
+const firstOfSettings, firstOfCalmSettings = 63_000_000, 64_000_000
 
 // nowhere is an address at which headquarters is not.
 const nowhere = `hq = ["10.0.0.99:7000"]`
@@ -149,11 +150,13 @@ func (o *rollout) unsettled() string {
 
 // playSettings is any story with faults, and with anomalies for as long as edges restart.
 func playSettings(t *testing.T, seed uint64, allowed []kind) {
+	isCalm := seed >= firstOfCalmSettings
+	seed = firstOfSettings + seed%1_000_000
 	d := &drawer{script: &script{seed: seed}, Rand: rand.New(rand.NewPCG(seed, 0)), spent: map[int]bool{}, touched: map[[2]int]bool{}}
 	if d.story(allowed); !d.has(faults) {
 		d.someFaults()
 	}
-	for at, r := busy+20*second, d.rules[0]; at < 3*busy; at += r.anomaly.For + d.between(15*second, 30*second) {
+	for at, r := busy+20*second, d.rules[0]; at < 3*busy && !isCalm; at += r.anomaly.For + d.between(15*second, 30*second) {
 		if r.anomaly.Type == sim.Step {
 			d.trip(r, d.farm(), d.turbine(), at)
 		}
@@ -166,6 +169,9 @@ func playSettings(t *testing.T, seed uint64, allowed []kind) {
 				f.machine = 0
 			}
 			return pick(d, nil, nil, []fault{f})
+		}
+		if isCalm {
+			o.beside = nil
 		}
 		for range pick(d, 1, 1, 2, 3) {
 			farm := d.farm()

@@ -25,6 +25,7 @@ import (
 	"github.com/windsnap/windsnap/internal/edge/ingest/influx"
 	"github.com/windsnap/windsnap/internal/edge/ingest/mqtt"
 	"github.com/windsnap/windsnap/internal/hq"
+	"github.com/windsnap/windsnap/internal/net/mtls"
 	"github.com/windsnap/windsnap/internal/net/satlink"
 	"github.com/windsnap/windsnap/internal/net/trust"
 	"github.com/windsnap/windsnap/internal/testbed/memdisk"
@@ -228,9 +229,13 @@ func (w *world) boot(m *machine) {
 		if w.protocols != nil {
 			protocols = w.protocols(m.name, p)
 		}
+		var network mtls.Network = host
+		if w.onCall != nil {
+			network = tappedNetwork{host, w.onCall}
+		}
 		e, err := edge.Start(edge.Options{
 			Protocols: protocols, Scheduler: m.processor.scheduler(),
-			Settings: set, FS: m.disk, Net: host, Ingest: host.Listen(ingestService, anyone), Log: w.log.of(m.name),
+			Settings: set, FS: m.disk, Net: network, Ingest: host.Listen(ingestService, anyone), Log: w.log.of(m.name),
 			Dial: func(ctx context.Context, addr string, opts satlink.Options) (satlink.Conn, error) {
 				return w.dialHQ(ctx, m, p, addr, opts)
 			},
@@ -330,6 +335,9 @@ func (w *world) dialHQ(ctx context.Context, m *machine, p *process, addr string,
 	}, addr, m.creds, opts)
 	if err != nil {
 		return nil, err
+	}
+	if w.onLink != nil {
+		return w.onLink(conn), nil
 	}
 	return w.traffic.tap(m.farm, conn, func() {
 		m.leader.Store(m)
