@@ -18,6 +18,23 @@ type segment struct {
 	data []byte // Nil for the end of the stream.
 	at   time.Time
 	from string // For a packet.
+	read []func()
+}
+
+// Watched is any stream of a World.
+type Watched interface {
+	// WhenRead starts a function once the other end has read all that has been written.
+	WhenRead(func())
+}
+
+func (c *conn) WhenRead(f func()) {
+	c.host.world.mu.Lock()
+	defer c.host.world.mu.Unlock()
+	if inbox := c.other.inbox; len(inbox) > 0 {
+		inbox[len(inbox)-1].read = append(inbox[len(inbox)-1].read, f)
+	} else if !c.other.closed {
+		go f()
+	}
 }
 
 // conn is one end of a stream. The world's mutex guards it.
@@ -97,6 +114,9 @@ func (c *conn) take(p []byte) (int, error) {
 	n := copy(p, first.data)
 	c.turnHas = max(0, c.turnHas-n)
 	if first.data = first.data[n:]; len(first.data) == 0 {
+		for _, f := range first.read {
+			go f()
+		}
 		c.inbox[0] = segment{}
 		c.inbox = c.inbox[1:]
 	}

@@ -26,6 +26,9 @@ func (a *audit) hadUnprovedBacklog(p *api.Picture, by sample.Time) bool {
 // backlogAfter is how late a sample must reach the farm, to be of a backlog.
 const backlogAfter = 10 * second
 
+// proving is how long a record may go on doubting a source that is live again.
+const proving = 20 * second
+
 // mayHaveLainUnread reports whether a field gateway sent it in time, and had its answer only when it was as old as a backlog.
 func (x *reading) mayHaveLainUnread() bool {
 	due := min(x.taken, x.stamp) + backlogAfter
@@ -43,7 +46,6 @@ func (x *reading) read() sample.Time {
 // unprovedBacklog returns the last arrival of what the farm had read of a field sensor by one time, over 10 s late.
 // It is zero if it had been live for long since, by another time.
 func (s *sensor) unprovedBacklog(sent, by sample.Time) (last sample.Time) {
-	const proving = 20 * second
 	live := s.longLive()
 	isBacklog := func(x *reading) bool {
 		return x.sent != 0 && x.sent <= sent && x.read() > min(x.taken, x.stamp)+backlogAfter && !live[x]
@@ -62,32 +64,35 @@ func (s *sensor) unprovedBacklog(sent, by sample.Time) (last sample.Time) {
 }
 
 // longLive returns the samples that ended 40 s in which each was prompt, and their clock had one error. However slow that is, they are no backlog.
-// That takes 90 s if it is over 10 minutes slow, and the farm has paced its gateway meanwhile: a backlog would keep one lag too.
+// If it is over 10 minutes slow, and its gateway has spent over a quarter of those 40 s waiting for the farm, a backlog would keep
+// one lag too. With the time of proving, that takes the manual's 100 s.
 func (s *sensor) longLive() map[*reading]bool {
-	const usually, ifPaced = 40 * second, 90 * second
+	const usually, ifPaced = 40 * second, 100*second - proving
+	var waited sample.Spans
 	long := usually
 	live := map[*reading]bool{}
 	var first, before *reading
 	for _, x := range slices.SortedStableFunc(slices.Values(s.readings), func(x, y *reading) int { return cmp.Compare(x.taken, y.taken) }) {
 		pauses := before != nil && !s.kind.OnChange && (x.taken-before.taken).Seconds() > 1+1/s.kind.Hz
 		if first == nil || !before.isPrompt() || pauses || distance(x.stamp-x.taken, first.stamp-first.taken) > second {
-			first, long = x, usually
+			first, long, waited = x, usually, nil
 		}
-		if x.taken-first.taken < long && x.taken-x.stamp > longestDelay && x.wasKeptWaiting() {
-			long = ifPaced
+		if x.taken-first.taken < usually && x.taken-x.stamp > longestDelay {
+			if waited = waited.Add(x.wait()); waited.Len() > usually/4 {
+				long = ifPaced
+			}
 		}
 		live[x], before = x.isPrompt() && x.taken-first.taken >= long, x
 	}
 	return live
 }
 
-// wasKeptWaiting reports whether its answer took over a quarter of the time between its gateway's messages, or half a second. An idle farm's takes under 50 ms.
-func (x *reading) wasKeptWaiting() bool {
-	wait, g := x.acked-x.sent, x.sensor.gateway
-	if g.protocol == sparkplug {
-		wait -= second
+// wait is the time in which its gateway waited for the farm to take it.
+func (x *reading) wait() sample.Span {
+	if x.sensor.gateway.protocol == sparkplug { // It asks only a second later.
+		return sample.Span{From: x.sent, To: x.acked - second}
 	}
-	return wait > max(50*milli, min(g.every/4, second/2))
+	return sample.Span{From: x.sent, To: x.acked}
 }
 
 // leaps returns the times that the stamps of such a backlog had passed over, after the sensor had been on time.
@@ -186,7 +191,7 @@ func TestChecksTakeASlowClockForABacklogOnlyUntilItIsLive(t *testing.T) {
 		isInDoubt                  bool
 	}{
 		{40, 0, 58, 120, true}, {40, 0, 300, 360, false}, {40, 0, 300, 300, false},
-		{3600, 400, 300, 145, true}, {3600, 400, 300, 170, false}, {3600, 200, 300, 145, false}, {40, 400, 300, 145, false},
+		{3600, 400, 300, 145, true}, {3600, 400, 300, 154, false}, {3600, 200, 300, 145, false}, {40, 400, 300, 145, false},
 	} {
 		s := &sensor{kind: &catalog.Kind{Hz: 1}, gateway: &gateway{habit: habit{protocol: sparkplug, every: second}}}
 		for at := second; at <= c.away*second; at += second {
@@ -206,9 +211,12 @@ func TestChecksKeepASlowClockLiveThoughItsGatewayWaitsLater(t *testing.T) {
 	for at := sample.Hour; at <= sample.Hour+minute; at += second {
 		s.readings = append(s.readings, &reading{sensor: s, taken: at, stamp: at - sample.Hour, sent: at, acked: at + milli})
 	}
-	s.readings[50].acked += 400 * milli
+	s.readings[10].acked += 900 * milli
+	for _, x := range s.readings[40:] {
+		x.acked += 900 * milli
+	}
 	if !s.longLive()[s.readings[60]] {
-		t.Error("a wait after 50 s has put it in doubt again")
+		t.Error("one slow answer, or waits after 40 s, have kept it in doubt")
 	}
 }
 

@@ -273,7 +273,7 @@ func (a *audit) checkHoles(rec *record, s *sensor, span sample.Span) {
 		isOffsetThere := func(c api.Clock) bool {
 			return c.Farm == s.Farm && c.Turbine == s.Turbine && !spanOf(c.Span).Clip(overlap).Empty()
 		}
-		if overlap.Len() > 3*beat && !listed.Meets(overlap) && !slices.ContainsFunc(rec.Clocks, isOffsetThere) && !rec.hasOnlyExchanges(s, overlap) && !s.hasOnlyResends(overlap) {
+		if overlap.Len() > 3*beat && !listed.Meets(overlap) && !slices.ContainsFunc(rec.Clocks, isOffsetThere) && !rec.hasOnlyExchanges(s, overlap) && !s.gateway.hasOnlyResends(overlap) {
 			a.failIn(rec, "promise 6, contiguous", "doesn't declare that %v has two runs of samples from %s", s, a.relative(overlap))
 		}
 	}

@@ -46,6 +46,7 @@ type fieldSender struct {
 	mu      sync.Mutex
 	queue   []*reading // Oldest first.
 	mislaid []*reading
+	posting []*reading
 	wrote   sample.Time // When it last wrote to an edge.
 }
 
@@ -158,6 +159,9 @@ func (f *fieldSender) try(ctx context.Context, w wire, addr string, message []*r
 	attempt, cancel := context.WithTimeout(ctx, patience)
 	defer cancel()
 	began := sample.Now()
+	f.mu.Lock()
+	f.posting = message
+	f.mu.Unlock()
 	acked, err := w.post(attempt, addr, message)
 	if f.untimed {
 		f.noteArrival(message, began)
@@ -197,7 +201,7 @@ func (f *fieldSender) connect(ctx context.Context, addr, service string) (net.Co
 		conn.Close()
 		return nil, err
 	}
-	return timedConn{secure, f}, nil
+	return timedConn{secure, f, conn.(scriptedConn).Conn.(memnet.Watched)}, nil
 }
 
 // moments splits a message where the time or the quality changes.

@@ -4,6 +4,7 @@ import (
 	"net"
 
 	"github.com/windsnap/windsnap/internal/sample"
+	"github.com/windsnap/windsnap/internal/testbed/memnet"
 )
 
 // A sample without a time gets that of its arrival. The log knows that exactly, from when the gateway
@@ -13,6 +14,7 @@ import (
 type timedConn struct {
 	net.Conn
 	sender *fieldSender
+	under  memnet.Watched
 }
 
 func (c timedConn) Write(p []byte) (int, error) {
@@ -21,6 +23,11 @@ func (c timedConn) Write(p []byte) (int, error) {
 		c.sender.mu.Lock()
 		defer c.sender.mu.Unlock()
 		c.sender.wrote = sample.Now()
+		if message := c.sender.posting; len(message) > 0 {
+			c.under.WhenRead(func() {
+				c.sender.run.sent.note(message, func(x *reading) { x.readAt = append(x.readAt, sample.Now()) })
+			})
+		}
 	}
 	return n, err
 }

@@ -70,6 +70,8 @@ type reading struct {
 	readOnWaking []sample.Time
 	// behindBirth is when it was first sent again behind a birth with a much later stamp. firstCame is when the farm's logs first had such a one, or one that mayHaveLainUnread.
 	behindBirth, firstCame sample.Time
+	// readAt has the times at which the network saw an edge read the last byte of a write of its field message.
+	readAt []sample.Time
 }
 
 func (x *reading) kept() bool { return x.acked != 0 || x.shown }

@@ -18,20 +18,21 @@ func (a *audit) unlessWentBack(stream api.Stream, gap sample.Span, by sample.Tim
 	if from == nil || from.gateway.protocol == batch {
 		return "the farm dates none of its samples"
 	}
-	mayFill := func(s *sensor) bool { return s.wentBackFrom(by).Meets(gap) }
+	mayFill := func(s *sensor) bool { return !gap.Empty() && s.wentBackFrom(by).Covers(gap) }
 	return unless(slices.ContainsFunc(slices.Concat(from.gateway.kinds...), mayFill), "no stamps of its gateway had gone back from there")
 }
 
 // wentBackFrom returns the times to which samples could belong that came after one with a much later stamp.
-// Each lies between the last that had come with no break, and its own arrival. A resend behind a birth counts only if no copy had come before.
+// Each lies between the last that had come with no break, and the arrival of its flush. A resend behind a birth counts only if no copy had come before.
 func (s *sensor) wentBackFrom(by sample.Time) (spans sample.Spans) {
 	sent := slices.DeleteFunc(slices.Clone(s.readings), func(x *reading) bool { return x.sent == 0 || x.sent > by })
 	slices.SortStableFunc(sent, func(x, y *reading) int { return cmp.Or(cmp.Compare(x.sent, y.sent), cmp.Compare(x.taken, y.taken)) })
-	var newest, live sample.Time
+	var newest, live, flushed sample.Time
 	for i, x := range sent {
 		newest = max(newest, x.stamp)
 		switch {
-		case x.stamp < newest-clockTolerance:
+		case x.stamp < newest-clockTolerance, x.sent <= flushed && x.stamp < x.sent-clockTolerance:
+			flushed = x.acked
 			spans = spans.Add(sample.Span{From: min(live, x.taken) - clockTolerance, To: cmp.Or(x.acked, x.abandoned, never) + clockTolerance})
 		case i > 0 && x.follows(sent[i-1]) && x.isPrompt():
 			live = min(x.taken, x.at)
@@ -57,7 +58,8 @@ func (l *sentLog) markBehindBirth(message []*reading) {
 	})
 }
 
-// readFirstComings asks an edge when the farm first had what was sent again behind a birth, or may have lain unread for long. The gateway can't know.
+// readFirstComings finds when the farm first had what was sent again behind a birth, or may have lain unread for long.
+// The logs say which copy that was, which nobody else knows. The network says when an edge read it.
 func (g *gateway) readFirstComings(edge *machine) {
 	query := log.Query{Turbine: g.turbine}
 	var asked []*reading
@@ -92,7 +94,30 @@ func (g *gateway) readFirstComings(edge *machine) {
 			}
 		}
 	}
-	g.run.sent.note(asked, func(x *reading) { x.firstCame = first[stamped{x.sensor.kind.ID, x.sensor.Sensor, x.stamp}] })
+	g.run.sent.note(asked, func(x *reading) {
+		x.firstCame = x.lastReadBy(first[stamped{x.sensor.kind.ID, x.sensor.Sensor, x.stamp}])
+	})
+}
+
+// lastReadBy returns when an edge had last read a write of its message, by some time. If none had yet, it returns its sending.
+func (x *reading) lastReadBy(logged sample.Time) sample.Time {
+	last := min(x.sent, logged)
+	for _, at := range x.readAt {
+		if at <= logged {
+			last = max(last, at)
+		}
+	}
+	return last
+}
+
+// A farm that logs a late arrival for what it had read in time earns nothing by that.
+func TestChecksTakeAnArrivalFromTheNetwork(t *testing.T) {
+	x := &reading{sent: 20, readAt: []sample.Time{21, 33}}
+	for logged, want := range map[sample.Time]sample.Time{0: 0, 20: 20, 32: 21, 33: 33, 40: 33} {
+		if got := x.lastReadBy(logged); got != want {
+			t.Errorf("what is logged at %d came at %d, want %d", logged, got, want)
+		}
+	}
 }
 
 // isPrompt reports whether it was acknowledged with its own flush.
@@ -113,10 +138,13 @@ func TestChecksAllowADoubtOnlyNearAStepBack(t *testing.T) {
 		for _, c := range []struct {
 			from, to            sample.Time
 			notDated, ambiguous bool
-		}{{60, 65, true, true}, {10, 20, false, false}, {50, 55, false, true}, {95, 100, false, false}, {10, 65, true, false}, {60, 100, true, false}} {
+		}{{60, 65, true, true}, {10, 20, false, false}, {50, 55, false, true}, {95, 100, false, false}, {10, 65, false, false}, {60, 100, false, false}} {
 			a, span := r.newAudit(), sample.Span{From: r.origin + c.from*second, To: r.origin + c.to*second}
 			if why := a.unlessWentBack(stepped, span, sample.Forever); c.notDated != (why == "") {
 				r.Errorf("with %+v, the checks say %q of not_dated", c, why)
+			}
+			if a.unlessWentBack(stepped, sample.Span{From: span.To, To: span.To}, sample.Forever) == "" {
+				r.Errorf("with %+v, the checks pass not_dated for no time at all", c)
 			}
 			if a.unlessWentBack(right, span, sample.Forever) == "" || a.unlessWentBack(stepped, span, r.origin+59*second) == "" {
 				r.Errorf("with %+v, the checks pass not_dated for another gateway, or before the step", c)
