@@ -178,7 +178,8 @@ func (m *machine) stop() {
 		m.test.Errorf("%s ended by itself: %v", m.name, err)
 	default:
 		_ = m.process.Process.Signal(syscall.SIGTERM) // It may be ending.
-		_ = <-m.ended // One that has only just started ends by the signal.
+		// One that has only just started ends by the signal.
+		_ = <-m.ended
 	}
 	m.process = nil
 }

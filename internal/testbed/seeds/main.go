@@ -3,6 +3,7 @@
 //	go run ./internal/testbed/seeds 17                   prints one seed's trace
 //	go run ./internal/testbed/seeds -j 8 1-1000,2040     lists the seeds that fail
 //	go run ./internal/testbed/seeds -run TestName        prints a story's trace
+//	go run ./internal/testbed/seeds -stories .           lists the stories that fail
 //	go run ./internal/testbed/seeds -record FILE 1-300   writes those seeds' final answers
 //	go run ./internal/testbed/seeds -compare FILE        prints the answers that have changed since
 //
@@ -46,6 +47,7 @@ var (
 	order   = flag.Uint64("order", 0, "another number plays the same faults with another order of goroutines; from 1000 on, they are interrupted too")
 	memory  = flag.String("memory", "off", "a run that needs more than this, such as 4GiB, collects its garbage at once, and then does not repeat exactly")
 	story   = flag.String("run", "", "play the test of this name, in place of a seed")
+	stories = flag.String("stories", "", "play each test whose name matches this, and print the end of those that fail")
 	kinds   = flag.String("draw", "", "the kinds of story that seeds from 1,000,000 on may draw, such as batch,clocks,edits")
 	traces  = flag.String("traces", "", "keep the traces of a sweep's failing seeds in this folder")
 	record  = flag.String("record", "", "write the seeds' final answers to this file")
@@ -70,7 +72,7 @@ func run() error {
 	givenSeeds := flag.NArg() == 1 && *story == ""
 	givenStory := flag.NArg() == 0 && *story != ""
 	givenRecord := flag.NArg() == 0 && *story == "" && *compare != ""
-	if !givenSeeds && !givenStory && !givenRecord && !*warm {
+	if !givenSeeds && !givenStory && !givenRecord && !*warm && *stories == "" {
 		return errors.New("after the flags, give one list of seeds, such as 17,40-50, or name a test with -run")
 	}
 	if *jobs < 1 || *orders < 1 {
@@ -105,8 +107,10 @@ func run() error {
 	switch {
 	case *warm:
 		return nil
+	case *stories != "":
+		return playStories(ctx, p, *stories)
 	case givenStory:
-		return show(ctx, p, "-follow", "-test.run=^"+*story+"$")
+		return show(ctx, p, storyArgs(*story)...)
 	case wantsAnswers():
 		return sweepAnswers(ctx, p, spans, before)
 	case len(spans) == 1 && spans[0].first == spans[0].last:
@@ -205,12 +209,12 @@ func sweep(ctx context.Context, p *player, spans []span, order uint64, ended fun
 	return err
 }
 
-func keep(seed uint64, trace []byte) error {
+func keep(name any, trace []byte) error {
 	if *traces == "" {
 		return nil
 	}
 	if err := os.MkdirAll(*traces, 0o750); err != nil {
 		return err
 	}
-	return os.WriteFile(filepath.Join(*traces, fmt.Sprint(seed, ".trace")), trace, 0o600)
+	return os.WriteFile(filepath.Join(*traces, fmt.Sprint(name, ".trace")), trace, 0o600)
 }

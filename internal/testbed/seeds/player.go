@@ -70,6 +70,10 @@ func seedArgs(seed uint64) []string {
 	return []string{"-follow", "-test.run=^TestSeeds$", fmt.Sprint("-seeds=", seed), "-draw=" + *kinds, fmt.Sprint("-answers=", wantsAnswers())}
 }
 
+func storyArgs(name string) []string { return []string{"-follow", "-test.run=^" + name + "$"} }
+
+var errNoVirtualTime = errors.New("ran nothing in virtual time")
+
 // play runs the tests that args select. Each number for order gives another order of goroutines.
 func (p *player) play(ctx context.Context, order uint64, args ...string) (outcome, error) {
 	// Every process draws the same names for temporary files, so each needs a folder of its own.
@@ -97,7 +101,7 @@ func (p *player) play(ctx context.Context, order uint64, args ...string) (outcom
 	case err != nil && !failed:
 		return outcome{}, err
 	case !failed && !bytes.Contains(output, []byte("schedule: ")):
-		return outcome{}, fmt.Errorf("%v ran nothing in virtual time:\n%s", args, output)
+		return outcome{}, fmt.Errorf("%v %w:\n%s", args, errNoVirtualTime, output)
 	case failed && limited.Err() != nil:
 		output = fmt.Appendf(output, "stopped at the limit of %v\n", p.limit)
 	}
