@@ -30,7 +30,7 @@ func (l *lookedAt) Err() error {
 func costOfBacklog(t *testing.T, entries int) (each cost) {
 	story(t, func(f *farm) {
 		f.machines["b"].SyncTakes.Store(int64(1900 * time.Millisecond))
-		before, ctx := f.totals(), &lookedAt{Context: f.t.Context()}
+		began, before, ctx := time.Now(), f.totals(), &lookedAt{Context: f.t.Context()}
 		var work sync.WaitGroup
 		var wakes atomic.Int64
 		for i := range entries {
@@ -47,9 +47,11 @@ func costOfBacklog(t *testing.T, entries int) (each cost) {
 		}
 		work.Wait()
 		after, n := f.totals(), float64(entries)
+		time.Sleep(time.Since(began))
+		idle := f.totals().allocations - after.allocations // By the beats, in as long a time.
 		each = cost{
 			messages: (after.messages - before.messages) / n, syncs: (after.syncs - before.syncs) / n,
-			allocations: (after.allocations - before.allocations) / n, looks: float64(ctx.looks.Load()) / n, wakes: float64(wakes.Load()) / n,
+			allocations: (after.allocations - before.allocations - idle) / n, looks: float64(ctx.looks.Load()) / n, wakes: float64(wakes.Load()) / n,
 		}
 	})
 	return each
@@ -83,7 +85,7 @@ func TestAnEntryCostsNoMoreWhenTenTimesAsManyWait(t *testing.T) {
 	for name, c := range map[string]struct{ few, many, budget float64 }{
 		"messages":            {few.messages, many.messages, 4.5}, // An offer, a copy and their acknowledgements.
 		"syncs":               {few.syncs, many.syncs, 0.25},
-		"allocations":         {few.allocations, many.allocations, 100},
+		"allocations":         {few.allocations, many.allocations, 66},
 		"looks at its ticket": {few.looks, many.looks, 3},
 		"snapshots woken":     {few.wakes, many.wakes, 0.11},
 	} {

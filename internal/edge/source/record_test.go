@@ -11,6 +11,10 @@ import (
 // wantEverything has a cut want a minute of each of the turbine's sensors, as a storm's does.
 func (f *farm) wantEverything() {
 	f.stream(0, 70)
+	f.wantEverythingNow()
+}
+
+func (f *farm) wantEverythingNow() {
 	wanted := state.Pins{}
 	for _, kind := range f.Table("a").Catalog.Kinds {
 		wanted[sample.Group{Turbine: 1, Kind: kind.ID}] = sample.Spans{f.span(10, 70)}
