@@ -373,3 +373,21 @@ Judged by somebody who wrote none of them. Each tightening has a planted fault, 
 | [twin-old-copy](bugs/twin-old-copy.md), as late | **A wrong answer.** A short silence raises no alert at all |
 | [rounded-overtaken](bugs/rounded-overtaken.md), as a needless revision | **A wrong answer.** An alert is confirmed with no `without`, and then withdrawn |
 | [seed-62004019](bugs/seed-62004019.md), as a limit | Stays. Its test now also shows that both histories have the same stamps, values and arrivals |
+
+## Eased checks, put back
+
+A review of 0.6.0 listed thirteen.
+
+| Check | Now |
+|---|---|
+| 1. The tally of parked messages | The assertion is back in `memory_test.go`, and [stale-tally](bugs/stale-tally.md) is mended |
+| 2. Seeds 74600319 and 6000827 | Both are listed again |
+| 3. A steady sensor's second run | Excused only if none of its gateway's sensors shows the step. The farm fails that: [steady-step](bugs/steady-step.md) |
+| 5. A far slow clock's doubt | 100 s, and only if its gateway waited for over a quarter of the first 40 s |
+| 6. Stamps that went back | The gap must lie inside the span, which ends with the flush that went back. The logs only say which copy the farm took: the network says when it was read. A first try let an empty gap pass, since that lies inside anything |
+| 8. A storm's alerts before its recording | `TestAStormsPastIsRecordedOnlyAfterItsAlerts` loads the live class, and has a control |
+| 10. Draws that changed under their seeds | The old ones have ranges of their own, from 64,000,000 and 70,000,000. The second fails: [seed-72011202](bugs/seed-72011202.md) |
+
+`TestAnEntryCostsNoMoreWhenTenTimesAsManyWait` takes an idle run's allocations off. Those were 34 of its 85, so its budget went from 100 to 66.
+
+CI plays the stories in a fixed order of goroutines. That adds the two checks which only such runs have. It no longer meets a bad order by chance, so other orders have to be swept.

@@ -1,4 +1,4 @@
-# empty-end: an edge crashes as it stands in for an end with no sample
+# witness-1: an edge crashes as it stands in for an end with no sample
 
 **Found by** the audit, `-seed 9100013 -story one -twins`, in one of its first ten runs. An edge had just failed, and another panicked in `keep.Rescuer.Shelter`. So one failure became two. No release had it.
 

@@ -9,3 +9,5 @@ The record has every time and value that was sent. The gateway's other sensors, 
 
 **The new check** passes over an overlap only on a field protocol, if some samples there are just like others, and the rest are a step apart.
 `TestASteadySensorsClockStepsBackByWholeBeats` failed before on all three protocols, and wants a sensor that moves not to be excused. The seed itself no longer fails, even with the old check.
+
+**Since.** That excused too much: see [steady-step](steady-step.md).

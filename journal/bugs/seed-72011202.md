@@ -12,3 +12,6 @@
 With no such name it is another gateway, and the switch is unknown until that reports it. The seeds' arithmetic doesn't know that world, which `TestAValueGoesOnUnderNewCredentialsOnlyIfTheyAreItsGateways` plays.
 
 **Test.** The seed.
+
+**Open again.** That change of the seeds hid the old world, which those from 70,000,000 now play. Of seven listed seeds, three fail in it: 70011198, 70011202 and 70700138.
+In each a record lists the switch as `source_silent` or `farm_down` for a time in which it was steady, of up to 40 s. The manual says that it is unknown then, but those reasons don't say why. Whether the farm or the seeds' arithmetic should change was not settled.

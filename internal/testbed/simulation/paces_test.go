@@ -43,8 +43,15 @@ func drawPaces(seed uint64, allowed []kind) *script {
 	if d.has(backlogs) {
 		d.backlogs()
 	}
+	ending := d.between(-500*milli, step+500*milli)
+	if d.hasOneFastSensor = d.IntN(2) == 0; d.hasOneFastSensor { // Its windows end between the others' samples, one turbine after another.
+		for i := range d.events {
+			d.events[i].At += sample.Time(d.events[i].Turbine) * 350 * milli
+		}
+		ending = d.between(0, second)
+	}
 	d.add(fault{
-		kind: pick(d, kill, powerOff, pause), at: at + plan.After + d.between(-500*milli, step+500*milli), length: d.between(2*second, 12*second),
+		kind: pick(d, kill, powerOff, pause), at: at + plan.After + ending, length: d.between(2*second, 12*second),
 		farm: 1, machine: 1 + d.IntN(d.edges),
 	})
 	return d.script

@@ -30,6 +30,8 @@ type script struct {
 	hz                         float64 // Of every sensor. Zero is 10.
 	holdMB, outboxMB           *int64
 	links                      []settings.Link // Of every farm, if it has two.
+	// hasOneFastSensor keeps the nacelle's temperature at 10 Hz, whatever the others have.
+	hasOneFastSensor bool
 	// substation makes one of each farm's last turbine.
 	substation bool
 	// fresh gateways start with the farm. Otherwise they bring a minute of the past.
@@ -77,7 +79,14 @@ func (s *script) catalog() *catalog.Catalog {
 	cat.Models[0].Kinds = slices.DeleteFunc(cat.Models[0].Kinds, func(id sample.KindID) bool { return !slices.Contains(names, cat.Kinds[id].Name) })
 	for _, farm := range cat.Farms {
 		for i := range farm.Turbines {
-			farm.Turbines[i].Hz = cmp.Or(s.hz, 10)
+			if farm.Turbines[i].Hz = cmp.Or(s.hz, 10); s.hasOneFastSensor {
+				farm.Turbines[i].Hz = 0
+			}
+		}
+	}
+	for i := 0; s.hasOneFastSensor && i < len(cat.Kinds); i++ {
+		if cat.Kinds[i].Hz = s.hz; cat.Kinds[i].Name == rawLimit.anomaly.Kind {
+			cat.Kinds[i].Hz = 10
 		}
 	}
 	if s.hasCodes {
