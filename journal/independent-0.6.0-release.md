@@ -55,7 +55,7 @@ The brief's four promises are 1 and 2, 3 and 4, 5 and 6, and 7. Its storm is 9, 
 
 | Bug | State |
 |---|---|
-| [witness-1](bugs/witness-1.md): an edge crashed just after another had failed | Mended |
+| [empty-end](bugs/empty-end.md): an edge crashed just after another had failed | Mended |
 | [crawling-all-clear](bugs/crawling-all-clear.md): a crawling edge's feed reported no problem while 6 s behind | Mended |
 | [history-before-birth](bugs/history-before-birth.md): a true birth passed for a lost change, and the reverse | Mended |
 | [twin-switch](bugs/twin-switch.md): behind two bridges, a gated rule misses a fault | Open |

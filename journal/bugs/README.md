@@ -23,7 +23,7 @@ With "No wrong answer", what is left concerns only tests, cost or reach. Open on
 | [seed-91000727](seed-91000727.md) | a record does not show an offset of just over a millisecond | Mended |
 | [crawling-all-clear](crawling-all-clear.md) | an edge that crawls reports no problem while it is seconds behind | Mended |
 | [history-before-birth](history-before-birth.md) | a Sparkplug birth is held against a value that history has replaced | Mended |
-| [witness-1](witness-1.md) | an edge crashes as it stands in for an end with no sample | Mended |
+| [empty-end](empty-end.md) | an edge crashes as it stands in for an end with no sample | Mended |
 | [stale-tally](stale-tally.md) | health counts a message as parked that has been read | Mended |
 | [twin-old-copy](twin-old-copy.md) | a twin's old copies hide a silence | Open |
 | [stale-away](stale-away.md) | a gap is put down to edges that have long been back | Open |

@@ -1,6 +1,6 @@
 # garbled-requests: an odd request from another machine stops the one that takes it
 
-**Found by** a new range of seeds, from 95,000,000, which was written to look for the kind of [witness-1](witness-1.md). No real sender is known to make these requests.
+**Found by** a new range of seeds, from 95,000,000, which was written to look for the kind of [empty-end](empty-end.md). No real sender is known to make these requests.
 
 **How it showed.** The seeds follow real calls between edges, and the link's messages both ways, with copies that are stale or have one part empty or out of range. 11 of the first 48 ended in a panic, and 2 of 120 after the first five fixes.
 

@@ -12,6 +12,3 @@
 **Fix.** An entry that no gateway will resend no longer waits for a primary that is out of reach. Its taker logs it, copies it to any live edge in reach, and the audit lists it as a stray (`standIn` in `keep/ticket.go`).
 
 **Test.** `TestWhatNoGatewayWillResendIsKeptThoughItsPrimaryIsOutOfReach`. The script that first showed it passes.
-Seed 94000021 does so too. Its range is new, and draws slow sensors and close alerts. A first draw gave all sensors one rate, and met the bug in none of 24 seeds, since every window then ends on a sample. With one fast sensor it is 1 of 40.
-
-**Its kind** is in [garbled-requests](garbled-requests.md).
