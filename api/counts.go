@@ -2,12 +2,13 @@ package api
 
 // AlertCounts says where the newest alerts of a search were, and what codes raised them. The most frequent come first.
 type AlertCounts struct {
-	Count    int            `json:"count"`
-	More     bool           `json:"more,omitempty"`   // The search has older alerts, past the limit, which were not counted.
-	Oldest   Time           `json:"oldest,omitempty"` // Of those that were.
-	Turbines []TurbineCount `json:"turbines"`
-	Codes    []CodeCount    `json:"codes"`
-	Problem  string         `json:"problem,omitempty"` // Why this machine may be missing alerts.
+	Count     int            `json:"count"`
+	Withdrawn int            `json:"withdrawn,omitempty"` // These are in no other count, unless the search is for them.
+	More      bool           `json:"more,omitempty"`      // The search has older alerts, past the limit, which were not counted.
+	Oldest    Time           `json:"oldest,omitempty"`    // Of those that were.
+	Turbines  []TurbineCount `json:"turbines"`
+	Codes     []CodeCount    `json:"codes"`
+	Problem   string         `json:"problem,omitempty"` // Why this machine may be missing alerts.
 }
 
 // TurbineCount is how many alerts a turbine had. Those of a whole farm or a feeder have no Turbine.

@@ -25,7 +25,7 @@ type Handover struct {
 	// Active has the active alerts that ring, and Shelved those that don't.
 	Active  []AlertGroup `json:"active"`
 	Shelved []AlertGroup `json:"shelved"`
-	// Missed has the alerts from MissedSince on that have ended with nobody's acknowledgement, and were not shelved or withdrawn.
+	// Missed has the alerts that began, ended or arrived from MissedSince on, that have ended with nobody's acknowledgement, and were not shelved or withdrawn.
 	Missed      []AlertGroup `json:"missed"`
 	MissedSince Time         `json:"missed_since"`
 	// MoreMissed lists the farms that have had over 10,000 such ends. Only the latest of theirs are counted.
@@ -34,13 +34,14 @@ type Handover struct {
 	Unwatched  []Unwatched `json:"unwatched"`
 }
 
-// AlertGroup is some alerts of one rule on one farm.
+// AlertGroup is some alerts of one rule and severity on one farm.
 type AlertGroup struct {
-	Count    int   `json:"count"`
-	Unacked  int   `json:"unacked"`
-	Turbines []int `json:"turbines,omitempty"`
-	Since    Time  `json:"since"` // The time of the earliest.
-	// First is the most severe, and of those the earliest.
+	Count       int   `json:"count"`
+	Unacked     int   `json:"unacked"`
+	Provisional int   `json:"provisional,omitempty"`
+	Turbines    []int `json:"turbines,omitempty"`
+	Since       Time  `json:"since"` // The time of the earliest.
+	// First is the earliest.
 	First Alert `json:"first"`
 	// Note is the latest that anybody has written on one of them.
 	Note *Note `json:"note,omitempty"`

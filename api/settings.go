@@ -52,6 +52,8 @@ type SettingsRequest struct {
 	Note string  `json:"note,omitempty"`
 	// Latest, if given, is the FarmSettings.Latest that the sender saw. The request is refused if there has been a change since.
 	Latest *int `json:"latest,omitempty"`
+	// Confirm goes ahead with a budget that would erase samples. Without it, that is refused as "needs_confirm".
+	Confirm bool `json:"confirm,omitempty"`
 }
 
 // BundleMissing is the file of a support bundle that lists what the bundle lacks. A whole one has none.

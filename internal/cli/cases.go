@@ -233,6 +233,9 @@ func casesExport() *cobra.Command {
 	var o client.CaseExport
 	var path, since, until string
 	cmd := Command("export CASE", "Save all of a case as one signed zip", cobra.ExactArgs(1), func(s *Session) error {
+		if o.Days < 1 {
+			return errors.New("--days must be 1 or more")
+		}
 		var early, late error
 		o.Since, early = parseTime("since", since, time.Now(), -1)
 		if o.Until, late = parseUntil(until); early != nil || late != nil {

@@ -24,6 +24,9 @@ func alertsCount() *cobra.Command {
 			return err
 		}
 		defer s.noteUnlinked(search.Farm, notHere)
+		if counts.Withdrawn > 0 {
+			defer s.note("That leaves out %s.", api.Count(counts.Withdrawn, "withdrawn alert"))
+		}
 		if counts.More {
 			defer s.note("Only the latest %s were counted, back to %s: raise --limit, or narrow the search.", api.Count(counts.Count, "alert"), when(counts.Oldest))
 		}

@@ -114,6 +114,10 @@ func (s *Session) alertGroups(title string, groups []api.AlertGroup) {
 		if g.Note != nil {
 			note = g.Note.By + ": " + g.Note.Note
 		}
-		return []any{g.First.Severity, when(g.Since), farmAndTurbines(g.First.Farm, g.Turbines), cmp.Or(g.First.RuleName, fmt.Sprint("rule ", g.First.Rule)), g.Count, g.Unacked, g.First.ID, note}
+		count := fmt.Sprint(g.Count)
+		if g.Provisional > 0 {
+			count += fmt.Sprintf(", %d provisional", g.Provisional)
+		}
+		return []any{g.First.Severity, when(g.Since), farmAndTurbines(g.First.Farm, g.Turbines), cmp.Or(g.First.RuleName, fmt.Sprint("rule ", g.First.Rule)), count, g.Unacked, g.First.ID, note}
 	})
 }

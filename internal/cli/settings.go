@@ -93,7 +93,7 @@ func settingsText(now api.FarmSettings, version string) (string, error) {
 
 func settingsChange(use, short string, args cobra.PositionalArgs, next func(*Session, api.FarmSettings) (string, error)) *cobra.Command {
 	var note string
-	var waits bool
+	var waits, yes bool
 	cmd := ofFarm(use, short, args, func(s *Session, farm int) error {
 		before, err := s.FarmSettings(s.Ctx, farm)
 		if err != nil {
@@ -103,7 +103,7 @@ func settingsChange(use, short string, args cobra.PositionalArgs, next func(*Ses
 		if err != nil {
 			return err
 		}
-		after, err := s.SetFarmSettings(s.Ctx, farm, api.SettingsRequest{Text: &text, Note: note, Latest: &before.Latest})
+		after, err := s.setSettings(farm, api.SettingsRequest{Text: &text, Note: note, Latest: &before.Latest, Confirm: yes})
 		switch {
 		case err != nil || s.asJSON:
 		case after.Latest == before.Latest:
@@ -119,8 +119,22 @@ func settingsChange(use, short string, args cobra.PositionalArgs, next func(*Ses
 		return s.show(after, err, func() {})
 	})
 	cmd.Flags().StringVar(&note, "note", "", "why, for the history")
+	cmd.Flags().BoolVarP(&yes, "yes", "y", false, "don't ask before a budget that would erase samples")
 	cmd.Flags().BoolVar(&waits, "wait", false, "wait until every edge has them, and fail if one undoes them")
 	return cmd
+}
+
+// setSettings passes headquarters' question on to the person.
+func (s *Session) setSettings(farm int, req api.SettingsRequest) (api.FarmSettings, error) {
+	after, err := s.SetFarmSettings(s.Ctx, farm, req)
+	question, ok := errors.AsType[*api.Error](err)
+	if !ok || question.Code != api.CodeNeedsConfirm {
+		return after, err
+	}
+	if req.Confirm = s.confirm(question.Message + ". Go ahead?"); !req.Confirm {
+		return after, fmt.Errorf("%s. Nothing was changed; --yes goes ahead without asking", question.Message)
+	}
+	return s.SetFarmSettings(s.Ctx, farm, req)
 }
 
 func (s *Session) awaitSettings(now api.FarmSettings) (api.FarmSettings, error) {

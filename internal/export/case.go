@@ -78,6 +78,7 @@ type CaseJob struct {
 	Turbines     []CaseTurbine
 	Others       []api.Alert // Of those turbines, newest first.
 	MoreOthers   bool
+	IsUnheard    bool // Headquarters is not hearing from the farm, so its alerts may be out of date.
 	// Open gives use the export of one alert or snapshot, or says why there can be none.
 	Open     func(id string, use func(*Job) error) (leftOut string, err error)
 	ReadFile func(i int) ([]byte, error) // One of Case.Files.
@@ -100,7 +101,7 @@ func (j *CaseJob) Write(ctx context.Context, w io.Writer) error {
 		Version: CaseVersion, Options: j.Options, Case: j.Case, By: j.By, At: j.At, Since: j.Since, Until: j.Until,
 		Span: j.Span, MoreOthers: j.MoreOthers, LeftOut: map[string]string{},
 	}
-	out, page, lists := newArchive(w, j.At, &m.Files), &casePage{CaseManifest: m, Others: j.Others}, &bundle{}
+	out, page, lists := newArchive(w, j.At, &m.Files), &casePage{CaseManifest: m, Others: j.Others, IsUnheard: j.IsUnheard}, &bundle{}
 	lists.text(readmeFile, func(w io.Writer) { writeCaseReadme(w, m, j.Key) })
 	lists.text(alertsFile, func(w io.Writer) { _ = NewAlertSheet(w, j.Options).Add(j.Case.Alerts) }) // Writing to a bundle never fails.
 	lists.text(othersFile, func(w io.Writer) { _ = NewAlertSheet(w, j.Options).Add(j.Others) })

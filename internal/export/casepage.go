@@ -38,9 +38,10 @@ var casePageTemplate = template.Must(template.New("").Funcs(template.FuncMap{
 // casePage is what case.html shows.
 type casePage struct {
 	*CaseManifest
-	Records  []pageRecord
-	Turbines []pageTurbine
-	Others   []api.Alert
+	Records   []pageRecord
+	Turbines  []pageTurbine
+	Others    []api.Alert
+	IsUnheard bool
 }
 
 type pageRecord struct {

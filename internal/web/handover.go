@@ -18,6 +18,8 @@ const (
 	usualShift = 12 * sample.Hour
 	// mostMissed is for each farm, so that one's flood hides no other's alert.
 	mostMissed = 10_000
+	// mostEarlier is how many of a farm's from before the shift are looked through, for any that ended or arrived in it. No list has them by those times.
+	mostEarlier = 2000
 )
 
 func (s *Server) handover(c *serve.Call) (any, error) {
@@ -67,16 +69,23 @@ func (s *Server) addAlerts(ctx context.Context, out *api.Handover, farms []api.F
 		}
 	}
 	for i := range farms {
-		ended, err := s.Backend.Alerts(ctx, model.Query{Farm: farms[i].ID, Since: sample.Time(out.MissedSince), Active: new(false), Acked: new(false), Limit: mostMissed + 1})
+		since := sample.Time(out.MissedSince)
+		q := model.Query{Farm: farms[i].ID, Since: since, Active: new(false), Acked: new(false), Limit: mostMissed + 1}
+		ended, err := s.Backend.Alerts(ctx, q)
 		if err != nil {
 			return err
 		}
 		if len(ended) > mostMissed {
 			ended, out.MoreMissed = ended[:mostMissed], append(out.MoreMissed, farms[i].ID)
 		}
-		for j := range ended {
-			if a := &ended[j]; a.Standing != records.Withdrawn && !s.alerts.IsShelved(a) {
-				missed = append(missed, *a)
+		q.Since, q.Until, q.Limit = 0, max(1, since-1), mostEarlier
+		earlier, err := s.Backend.Alerts(ctx, q)
+		if err != nil {
+			return err
+		}
+		for _, a := range slices.Concat(ended, earlier) {
+			if max(a.Time, a.Cleared, a.Raised, a.Received) >= since && a.Standing != records.Withdrawn && !s.alerts.IsShelved(&a) {
+				missed = append(missed, a)
 			}
 		}
 	}
@@ -84,20 +93,24 @@ func (s *Server) addAlerts(ctx context.Context, out *api.Handover, farms []api.F
 	return nil
 }
 
-// grouped makes one entry of each rule's alerts on each farm. Those that need somebody come first.
+// grouped makes one entry of each rule's alerts of each severity on each farm. Those that need somebody come first.
 func (s *Server) grouped(alerts []model.Alert) []api.AlertGroup {
 	slices.SortFunc(alerts, worstFirst)
-	groups, places := []api.AlertGroup{}, map[[2]int]int{}
+	groups, places := []api.AlertGroup{}, map[[3]int]int{}
 	for i := range alerts {
 		a := &alerts[i]
-		at, exists := places[[2]int{a.Farm, a.Rule}]
+		key := [3]int{a.Farm, a.Rule, int(a.Severity)}
+		at, exists := places[key]
 		if !exists {
-			at, places[[2]int{a.Farm, a.Rule}] = len(groups), len(groups)
+			at, places[key] = len(groups), len(groups)
 			groups = append(groups, api.AlertGroup{First: s.Describe(a), Since: api.Time(a.Time)})
 		}
 		g := &groups[at]
 		if g.Count, g.Since = g.Count+1, min(g.Since, api.Time(a.Time)); a.Ack == nil {
 			g.Unacked++
+		}
+		if a.Stands() == records.Provisional {
+			g.Provisional++
 		}
 		if a.Key.Turbine != 0 {
 			g.Turbines = append(g.Turbines, a.Key.Turbine)

@@ -104,7 +104,7 @@ func TestAHandoverHasEachFarmsAlertsAndAllThatIsNotWatched(t *testing.T) {
 		}
 		return text
 	}
-	equal(t, "active", words(h.Active), "farm 2 critical: 1 of 2, on "+api.Numbered("turbine", []int{1, 2})+". farm 1 alert: 3000 of 3000, on turbines 1-90. ")
+	equal(t, "active", words(h.Active), "farm 2 critical: 1 of 1, on turbine 1. farm 1 alert: 3000 of 3000, on turbines 1-90. farm 2 alert: 0 of 1, on turbine 2. ")
 	equal(t, "shelved", words(h.Shelved)+h.Shelves[0].Reason, "farm 2 alert: 1 of 1, on turbine 3. crew")
 	equal(t, "missed", words(h.Missed), "farm 2 alert: 1 of 1, on turbine 7. ")
 	equal(t, "missed since later", words(must.Get(site.Handover(t.Context(), api.Time(webtest.Epoch+sample.Second))).Missed), "")

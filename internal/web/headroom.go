@@ -20,7 +20,7 @@ func spareOf(e *records.EdgeHealth) *float64 {
 	return new(max(0, 1-e.Busy/float64(e.Cores)))
 }
 
-// headroomOf returns nil unless every live edge has said how busy it is.
+// headroomOf returns nil unless the farm has its quorum, and every live edge has said how busy it is.
 func headroomOf(health *records.Health) *api.Headroom {
 	var live int
 	var busy, cores, largest float64
@@ -34,7 +34,7 @@ func headroomOf(health *records.Health) *api.Headroom {
 		}
 		live, busy, cores, largest = live+1, busy+e.Busy, cores+float64(e.Cores), max(largest, float64(e.Cores))
 	}
-	if live == 0 {
+	if 2*live <= len(health.Edges) {
 		return nil
 	}
 	if health.Unread > 0 {

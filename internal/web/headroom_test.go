@@ -27,6 +27,7 @@ func TestFleetShowsHeadroom(t *testing.T) {
 		"{0.5 true It has 50% of its processors spare, and could lose an edge.}":    {Edges: live(0.5, 1, 1.5)},
 		"{0.25 false It has 25% of its processors spare, and could fall behind":     {Edges: live(1.5, 1.5, 1.5)},
 		"{0.75 false It has 75% of its processors spare, and would lose its quorum": {Edges: append(live(0.5, 0.5), records.EdgeHealth{State: "down"})},
+		"<nil> <nil> [The farm has lost its quorum":                                 {Edges: append(live(0.5), records.EdgeHealth{State: "down"}, records.EdgeHealth{State: "down"})},
 		"<nil> <nil> []": {Edges: live(1, 1, 0)},
 		"{0 false It has nothing spare until it has caught up with its gateways.} &{60": behind(0),
 		"At this pace it will have caught up in 2h":                                     behind(sample.Now() + 150*sample.Minute),

@@ -81,9 +81,13 @@ func sentence(text string) string {
 // noteOutages comes last, once the farms and machines have all their problems.
 func (s *Server) noteOutages(fleet *api.Fleet, failing []model.Undelivered) {
 	if fleet.Problem != "" {
+		next := "Open another machine's pages, which may know more. "
+		if s.HQ == nil {
+			next = "If another edge machine is running, open its pages, which may know more. "
+		}
 		fleet.Outages = append(fleet.Outages, api.Outage{
 			Farm: s.Farm, Machine: s.Node.Name, Level: api.OutageDoubt, Title: "This machine is not ready", What: sentence(fleet.Problem),
-			Next: "Open another machine's pages, which may know more. " + strings.ReplaceAll(askDoctor, "MACHINE", s.Node.Name),
+			Next: next + strings.ReplaceAll(askDoctor, "MACHINE", s.Node.Name),
 		})
 	}
 	for i := range fleet.Farms {

@@ -21,17 +21,18 @@ function Section<T>({ title, id, aside, empty, items, farmOf, cells }: ListProps
   );
 }
 
-const groupCells = (search: Record<string, string>, unheard: number[]) => ({ first: a, count: all, unacked, turbines, since, note }: AlertGroup): VNode => (
+const groupCells = (search: Record<string, string>, unheard: number[]) => ({ first: a, count: all, unacked, provisional, turbines, since, note }: AlertGroup): VNode => (
   <>
     <td><SeverityMark severity={a.severity} /><p class="quiet">{a.active ? "Since" : "From"} {when(since)} UTC</p></td>
     <td>
-      <a href={all === 1 ? `/alerts/${a.id}` : `/alerts${query({ farm: a.farm, rule: a.rule, ...search })}`}>{ruleName(a)}</a>
+      <a href={all === 1 ? `/alerts/${a.id}` : `/alerts${query({ farm: a.farm, rule: a.rule, since, ...search })}`}>{ruleName(a)}</a>
       {" on "}{all > 1 && turbines ? turbinesOf(a.farm, turbines) : within(a)}: {all === 1 ? `${what(a)} ${valueOf(a)}` : count(all, "alert")}
       {a.message && <p class="instruction">{a.message}</p>}
       {note && <p class="quiet">{note.by}, {when(note.at)} UTC: {note.note}</p>}
     </td>
     <td class="num">
       {unacked ? <Tag tone="warn">{all > 1 ? `${count(unacked)} not` : "Not"} acknowledged</Tag> : <Tag>Acknowledged{all === 1 && ` by ${a.ack?.by}`}</Tag>}
+      {provisional && <> <Tag tone="warn">{all > 1 ? `${count(provisional)} provisional` : "Provisional"}</Tag></>}
       {unheard.includes(a.farm) && <p class="quiet">When last heard</p>}
     </td>
   </>
@@ -80,8 +81,8 @@ export function HandoverPage(): VNode {
         <Outages outages={h.outages} now={h.now} />
         <Section title="Active" id="active" empty={none} items={h.active} farmOf={farmOf} cells={groupCells({ active: "true" }, unheard)} />
         <Section
-          title="Ended, and nobody acknowledged them" id="missed" empty={none} items={h.missed} farmOf={farmOf} cells={groupCells({ active: "false", acked: "false", since: h.missed_since }, [])}
-          aside={`Raised since ${when(h.missed_since)} UTC.${h.more_missed ? ` There are more on ${numbered("farm", h.more_missed)}.` : ""}`}
+          title="Ended, and nobody acknowledged them" id="missed" empty={none} items={h.missed} farmOf={farmOf} cells={groupCells({ active: "false", acked: "false" }, [])}
+          aside={`Ended or arrived since ${when(h.missed_since)} UTC.${h.more_missed ? ` There are more on ${numbered("farm", h.more_missed)}.` : ""}`}
         />
         {h.shelves.length ? <Shelves shelves={{ ...loaded, data: h.shelves, error: undefined }} rules={rules ?? []} /> : <Card title="Shelves" id="shelves"><p class="empty">Nothing is shelved.</p></Card>}
         {h.shelved.length > 0 && <Section title="Active under a shelf" id="shelved" aside="These ring when their shelf ends." empty="" items={h.shelved} farmOf={farmOf} cells={groupCells({ shelved: "true" }, unheard)} />}

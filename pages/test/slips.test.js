@@ -110,12 +110,33 @@ test("a case loses an alert only when asked, and a double click undoes nothing",
   assert.equal((await kept()).count, 2);
 });
 
+test("a case says which file was refused, and why it was not exported", async () => {
+  const file = (name) => ({ name, mimeType: "text/plain", buffer: Buffer.from(name) });
+  await page.getByLabel("Attach files").setInputFiles([file("NUL.txt"), file("relay.cfg")]);
+  await shows(page.locator("#files"), /relay\.cfg.*Sending NUL\.txt failed/s);
+  await page.route(/cases\/\w+\/export/, (route) => route.fulfill({ status: 503, json: { message: "there is no quorum" } }));
+  await page.getByRole("link", { name: "Export the case" }).click();
+  await see("There is no quorum");
+});
+
 test("choosing a turbine on Events also searches for what has been typed", async () => {
   await page.goto(`${site.hq}/events?code=1`);
   await page.getByLabel("Code or word").fill("2");
   await page.getByLabel("Turbine").selectOption({ label: "3" });
   await page.waitForURL(/turbine=3/);
   assert.equal(new URL(page.url()).searchParams.get("code"), "2");
+});
+
+test("working through a search from a flood's row leaves none of the flood out", async () => {
+  const { id } = await site.api("POST", "/rules", { name: "flood", text: "read gearbox bearing temp | alert if above 1 | snapshot only power | only turbines 1-2", confirm: true });
+  const flood = await until("the flood", async () => (await alerts(`rule=${id}`)).length === 12 && alerts(`rule=${id}`));
+  await page.goto(`${site.hq}/alerts?rule=${id}`);
+  await page.getByRole("link", { name: "Flood of 12 alerts" }).click();
+  await note().waitFor();
+  await page.keyboard.type("4n".repeat(13));
+  await see(/the search has no older alert/i);
+  assert.deepEqual((await alerts(`rule=${id}`)).map((a) => a.review?.verdict), flood.map(() => "test"));
+  await site.api("DELETE", `/rules/${id}`);
 });
 
 test("a farm whose only rule has no data is not shown as watched", async () => {

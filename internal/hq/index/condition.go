@@ -70,18 +70,18 @@ func ofRuleOn(farm, rule int) Term {
 }
 
 // addSources adds the kinds of a rule that pass a test.
-func (c *condition) addSources(rule *records.Rule, cat *catalog.Catalog, passes func(*catalog.Kind) bool) {
+func (c *condition) addSources(rule *records.Rule, cat *catalog.Catalog, q *listing.Query, passes func(*catalog.Kind) bool) {
 	for _, read := range rule.Plan.Read {
-		if fact := firstKind + int(read.Kind); !slices.Contains(c.sources[rule.ID], fact) && passes(&cat.Kinds[read.Kind]) {
+		if fact := firstKind + int(read.Kind); !slices.Contains(c.sources[rule.ID], fact) && slices.ContainsFunc(listing.Namings(cat, read.Kind, q.Now), passes) {
 			c.sources[rule.ID] = append(c.sources[rule.ID], kindMerged, fact)
 		}
 	}
 }
 
-func (k *Known) ofComponent(name string) (condition, error) {
+func (k *Known) ofComponent(q *listing.Query) (condition, error) {
 	c := condition{sources: map[int][]int{}}
 	return c, k.EachRule(func(rule *records.Rule, cat *catalog.Catalog) {
-		c.addSources(rule, cat, func(kind *catalog.Kind) bool { return catalog.Fold(kind.Component) == name })
+		c.addSources(rule, cat, q, func(kind *catalog.Kind) bool { return catalog.Fold(kind.Component) == q.Component })
 	})
 }
 
@@ -94,10 +94,13 @@ func (k *Known) ofWord(word string, q *listing.Query) (condition, error) {
 		if q.Rule != 0 && q.Rule != rule.ID {
 			return
 		}
-		isNamed := has(rule.Name) || has(rule.Plan.Message)
-		c.addSources(rule, cat, func(kind *catalog.Kind) bool { return isNamed || has(kind.Name) || isNumber && kind.Count > 1 })
+		isNamed := has(rule.Name) || has(q.NameNow(rule.ID)) || has(rule.Plan.Message)
+		c.addSources(rule, cat, q, func(kind *catalog.Kind) bool { return isNamed || has(kind.Name) || isNumber && kind.Count > 1 })
 		for _, read := range rule.Plan.Read {
-			if kind := &cat.Kinds[read.Kind]; kind.IsCode() && !seen[kind] {
+			for _, kind := range listing.Namings(cat, read.Kind, q.Now) {
+				if !kind.IsCode() || seen[kind] {
+					continue
+				}
 				seen[kind] = true
 				for _, state := range kind.StateNames() {
 					if (q.Code == nil || *q.Code == state.Value) && has(state.Name) {
@@ -129,7 +132,7 @@ func (k *Known) conditionsFor(from Reader, q *listing.Query) (met, unmet []condi
 		met = append(met, condition{terms: []Term{list}})
 	}
 	if q.Component != "" {
-		c, err := k.ofComponent(q.Component)
+		c, err := k.ofComponent(q)
 		if met = append(met, c); err != nil {
 			return nil, nil, err
 		}

@@ -16,6 +16,26 @@ type Subject struct {
 	Code      *int     // The state or alarm code that raised the alert.
 	Component string   // As catalog.Fold gives it.
 	Words     []string // In lower case. Each is part of the rule's name or message, the sensor's name, the code's word or a note.
+	// Now, if set, has the present names of rules and sensors. Those find an alert as well as the names of its own time.
+	Now *records.Config
+}
+
+// Namings returns a kind as some catalogue had it, and then as it is now, if that is known.
+func Namings(then *catalog.Catalog, id sample.KindID, now *records.Config) []*catalog.Kind {
+	if now == nil || now.Catalog == nil || int(id) >= len(now.Catalog.Kinds) {
+		return []*catalog.Kind{&then.Kinds[id]}
+	}
+	return []*catalog.Kind{&then.Kinds[id], &now.Catalog.Kinds[id]}
+}
+
+// NameNow returns the present name of a rule, or "".
+func (s *Subject) NameNow(rule int) string {
+	if s.Now != nil {
+		if i, found := slices.BinarySearchFunc(s.Now.Rules, rule, func(r records.Rule, id int) int { return r.ID - id }); found {
+			return s.Now.Rules[i].Name
+		}
+	}
+	return ""
 }
 
 // RuleOf returns the version of a rule that raised an alert, with the catalogue of its plan, or nils.
@@ -35,9 +55,12 @@ func (s *Subject) Has(a *Alert, ruleOf RuleOf) bool {
 	rule, cat := ruleOf(&a.Alert)
 	code, isCode := a.Code(rule, cat)
 	if rule != nil && cat != nil {
-		texts = append(texts, rule.Name, rule.Plan.Message)
+		texts = append(texts, rule.Name, s.NameNow(rule.ID), rule.Plan.Message)
+		var kinds []*catalog.Kind
 		for _, id := range kindsOf(a.Key, &rule.Plan) {
-			kind := &cat.Kinds[id]
+			kinds = append(kinds, Namings(cat, id, s.Now)...)
+		}
+		for _, kind := range kinds {
 			isOfComponent = isOfComponent || catalog.Fold(kind.Component) == s.Component
 			if texts = append(texts, kind.Name); a.Key.Sensor > 0 {
 				texts = append(texts, kind.SensorName(a.Key.Sensor-1))

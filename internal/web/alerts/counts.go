@@ -6,6 +6,8 @@ import (
 	"slices"
 
 	"github.com/windsnap/windsnap/api"
+	"github.com/windsnap/windsnap/internal/snapshot/listing"
+	"github.com/windsnap/windsnap/internal/snapshot/records"
 	"github.com/windsnap/windsnap/internal/web/model"
 	"github.com/windsnap/windsnap/internal/web/serve"
 )
@@ -26,16 +28,20 @@ func (s *Server) CountAlerts(c *serve.Call) (any, error) {
 	defer leave()
 	t := counts{turbines: map[[2]int]*api.TurbineCount{}, codes: map[api.CodeCount]int{}}
 	out := api.AlertCounts{Problem: s.Problem()}
-	for out.More = true; out.More && out.Count < limit; {
-		size := min(LaterSlice, limit-out.Count)
+	for out.More = true; out.More && out.Count+out.Withdrawn < limit; {
+		size := min(LaterSlice, limit-out.Count-out.Withdrawn)
 		q.Limit = size + 1
 		err := s.Compute(c, func() error {
 			found, err := s.Search(c.Context(), q)
 			out.More = len(found) > size
 			for i := range found[:min(size, len(found))] {
 				a := &found[i]
-				s.count(&t, a)
-				out.Count, out.Oldest = out.Count+1, api.Time(a.Time)
+				if out.Oldest = api.Time(a.Time); a.Standing == records.Withdrawn && q.Standing != records.Withdrawn {
+					out.Withdrawn++
+				} else {
+					out.Count++
+					s.count(&t, a)
+				}
 				q.Before, q.Until = model.Position{Time: a.Time, ID: a.ID()}, a.Time
 			}
 			return err
@@ -67,7 +73,9 @@ func (s *Server) count(t *counts, a *model.Alert) {
 	if code, isCode := a.Code(rule, cat); isCode {
 		key := api.CodeCount{Code: code}
 		if a.Key.Sensor > 0 {
-			key.Sensor, key.Word = cat.Kinds[a.Key.Kind].Name, cat.Kinds[a.Key.Kind].WordFor(a.Value)
+			for _, kind := range listing.Namings(cat, a.Key.Kind, s.Backend.Config()) {
+				key.Sensor, key.Word = kind.Name, cmp.Or(kind.WordFor(a.Value), key.Word)
+			}
 		}
 		t.codes[key]++
 	}

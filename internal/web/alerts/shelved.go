@@ -29,7 +29,7 @@ func (s *Server) Search(ctx context.Context, q model.Query) ([]model.Alert, erro
 	if err := s.checkComponent(q.Component); err != nil {
 		return nil, err
 	}
-	if s.HQ != nil || q.Shelved == nil && q.TakesAnySubject() {
+	if q.Now = s.Backend.Config(); s.HQ != nil || q.Shelved == nil && q.TakesAnySubject() {
 		return s.Backend.Alerts(ctx, q)
 	}
 	wider := q

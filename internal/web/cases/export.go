@@ -101,8 +101,11 @@ func (s *Server) gather(c *serve.Call, k *model.Case, job *export.CaseJob, cat *
 	} else if len(members) > api.MaxCaseAlerts {
 		return serve.BadRequest("one export has at most %s: choose some with since and until", api.Count(api.MaxCaseAlerts, "alert"))
 	}
-	if len(members) == 0 {
-		return nil
+	fleet, err := s.Backend.Fleet(c.Context())
+	if farm := fleet.Farm(k.Farm); err != nil || len(members) == 0 {
+		return err
+	} else if !farm.IsHeard() {
+		job.IsUnheard = true
 	}
 	from := trend.PeriodOf(max(0, min(members[0].Time, sample.Time(job.At))-reach))
 	span := sample.Span{From: from.Start(), To: min(sample.Time(job.At), members[len(members)-1].Time+reach)}

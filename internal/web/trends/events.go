@@ -117,8 +117,13 @@ func eventSearchOf(p *serve.Params, isFile bool) (search eventSearch) {
 	since, _ := p.Period("since")
 	_, until := p.Period("until")
 	until = min(cmp.Or(until, sample.Forever), sample.Now())
-	if since = cmp.Or(since, until-usualEventSpan); since > until || since < until-longestSpan.Start() {
-		p.Refuse("since", "before until, which is now at the latest, and by ten years at most")
+	switch since = cmp.Or(since, until-usualEventSpan); {
+	case since > sample.Now():
+		p.Refuse("since", "in the past, which in UTC ends at "+serve.UTC(sample.Now()))
+	case since > until:
+		p.Refuse("since", "before until")
+	case since < until-longestSpan.Start():
+		p.Refuse("since", "at most ten years before until")
 	}
 	search.span, search.limit = sample.Span{From: max(0, since-1), To: until}, usualEvents
 	if isFile {

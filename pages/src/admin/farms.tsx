@@ -1,7 +1,7 @@
 // A farm's settings, their history, and its support bundle.
 import type { VNode } from "preact";
 import { useState } from "preact/hooks";
-import { call, prefix, useLoad } from "../lib/api";
+import { call, prefix, useLoad, type ApiError } from "../lib/api";
 import { Card, Field, FormDialog, Problem, Tag, useMore, type Tone } from "../lib/parts";
 import { useSite } from "../lib/site";
 import type { FarmSettings, SettingsVersion } from "../lib/types";
@@ -10,12 +10,19 @@ import { capital, sentence, when } from "../lib/words";
 const tones: Record<string, Tone> = { current: "good", waiting: "busy", trying: "busy", undone: "bad", down: "bad" };
 
 function SettingsDialog({ now, from, done }: { now: FarmSettings; from?: SettingsVersion; done(): void }): VNode {
-  const save = ({ text, note }: Record<string, string>) => call("PUT", `/farms/${now.farm}/settings`, { text, note, latest: now.latest }).then(done);
+  const [question, setQuestion] = useState<string>();
+  const save = ({ text, note, confirm }: Record<string, string>) =>
+    call("PUT", `/farms/${now.farm}/settings`, { text, note, latest: now.latest, confirm: !!confirm || undefined }).then(done, (error: ApiError) => {
+      if (error.status !== 422) throw error;
+      setQuestion(error.message);
+      throw new Error("nothing has been saved");
+    });
   return (
     <FormDialog title={`Farm ${now.farm}'s settings${from ? `, from version ${from.version}` : ""}`} verb="Save" act={save}>
       <p>Write them as in an edge's file. Those under <code>[edges.NAME]</code> are for that edge alone. Edges restart for them one at a time.</p>
-      <Field label="Settings"><textarea name="text" rows={12} spellcheck={false} placeholder={'mqtt = ":8883"\nlink_mbps = 2'} defaultValue={(from ?? now).text} /></Field>
+      <Field label="Settings"><textarea name="text" rows={12} spellcheck={false} placeholder={'mqtt = ":8883"\nlink_mbps = 2'} defaultValue={(from ?? now).text} onInput={() => setQuestion(undefined)} /></Field>
       <Field label="Why"><input name="note" maxLength={500} /></Field>
+      {question && <div class="verdict ask stack" role="alert"><p>{question}.</p><label><input type="checkbox" name="confirm" required /> Erase them</label></div>}
     </FormDialog>
   );
 }

@@ -9,4 +9,5 @@ export function currentSearch(): Search {
   return searchOf(location.pathname === "/alerts" || location.pathname === "/" ? params : new URLSearchParams(params.get("in") ?? ""));
 }
 
-export const addressOf = (alert: Alert): string => `/alerts/${alert.id}${query({ in: query(currentSearch()).slice(1) })}`;
+/** A flood opens at its first alert, and working through goes back in time. So its address names the one to go on with. */
+export const addressOf = (alert: Pick<Alert, "id">, next?: Alert): string => `/alerts/${alert.id}${query({ in: query(currentSearch()).slice(1), next: next?.id })}`;

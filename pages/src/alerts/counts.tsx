@@ -3,8 +3,9 @@ import type { VNode } from "preact";
 import { useState } from "preact/hooks";
 import { query, useLoad } from "../lib/api";
 import { Meter, Problem, useMore } from "../lib/parts";
+import { useSite } from "../lib/site";
 import type { AlertCounts } from "../lib/types";
-import { capital, count, sentence, when } from "../lib/words";
+import { capital, count, numbered, sentence, when } from "../lib/words";
 import type { Search } from "./live";
 
 interface Share { name: string; count: number; link?: string }
@@ -24,6 +25,7 @@ function Shares({ of, shares }: { of: string; shares: Share[] }): VNode {
 
 function Tables({ search }: { search: Search }): VNode {
   const { data, error } = useLoad<AlertCounts>(`/alerts/counts${query(search)}`, { every: 15_000 });
+  const unheard = useSite().fleet?.farms.filter((f) => f.alerting === "unknown" && (!search.farm || f.id === Number(search.farm))).map((f) => f.id) ?? [];
   if (!data) return error ? <Problem error={error} /> : <p class="empty">Counting…</p>;
   const link = (more: Record<string, number>): string => `/alerts${query({ ...search, ...Object.fromEntries(Object.entries(more).map(([name, n]) => [name, String(n)])) })}`;
   const turbines = data.turbines.map(({ place, count, farm, turbine }) => ({ name: capital(place), count, link: turbine ? link({ farm, turbine }) : undefined }));
@@ -32,7 +34,9 @@ function Tables({ search }: { search: Search }): VNode {
     <>
       <Problem error={error} />
       <p class="body quiet">
-        {data.more ? `The latest ${count(data.count, "alert")}, back to ${when(data.oldest!)} UTC. Older ones are not counted.` : `${count(data.count, "alert")} in all.`}
+        {data.more ? `The latest ${count(data.count, "alert")}, back to ${when(data.oldest!)} UTC. Older ones are not counted.` : `${count(data.count, "alert")}${unheard.length ? "" : " in all"}.`}
+        {data.withdrawn && ` That leaves out ${count(data.withdrawn, "withdrawn alert")}.`}
+        {unheard.length > 0 && ` Any that ${numbered("farm", unheard)} may have raised lately are not known here.`}
         {data.problem && ` Some may be lacking: ${sentence(data.problem)}`}
       </p>
       <div class="columns">

@@ -1,12 +1,12 @@
 // One row of the Alerts page: an alert, or a flood.
 import type { VNode } from "preact";
 import { CaseButton, CaseLinks } from "../cases/choose";
-import { useLoad } from "../lib/api";
+import { query, useLoad } from "../lib/api";
 import { Problem, SeverityMark, Twisty, useAction, useMore } from "../lib/parts";
 import { useSite } from "../lib/site";
 import type { Alert, Picture, State } from "../lib/types";
 import { between, clock, count, duration, place, reading, ruleName, turbinesOf, valueOf, what, when, within } from "../lib/words";
-import { addressOf } from "./address";
+import { addressOf, currentSearch } from "./address";
 import { Condition, Late, Notes, notesOf, SnapshotState, StandingReason } from "./condition";
 import { isNews, type Row, thatStand } from "./fold";
 import { changeAlerts, Handling } from "./handling";
@@ -128,6 +128,7 @@ export function AlertRow({ row, narrowed, opened, setOpened, changed }: RowOptio
   const { busy, error, run } = useAction();
   const standing = thatStand(row);
   const first = standing[0], flood = row.length > 1;
+  const address = addressOf(first, row.at(-1) !== first && query(currentSearch()) ? row.at(-1) : undefined);
   const worst = gravest(row);
   const unacked = row.filter((a) => !a.ack);
   const byRule = [...Map.groupBy(row, (a) => a.rule).values()];
@@ -140,9 +141,9 @@ export function AlertRow({ row, narrowed, opened, setOpened, changed }: RowOptio
       <tr>
         <td class="nowrap"><Twisty open={open} label="Details" toggle={toggle} /> <SeverityMark severity={worst.severity} /></td>
         <td>{when(first.time)}<div><Late alert={first} /></div></td>
-        <td><a href={addressOf(first)}>{flood ? floodPlace(row) : place(first)}</a></td>
+        <td><a href={address}>{flood ? floodPlace(row) : place(first)}</a></td>
         <td class="what">
-          <a href={addressOf(first)}>{flood && `Flood of ${words.size}: `}{rules}</a>
+          <a href={address}>{flood && `Flood of ${words.size}: `}{rules}</a>
           {flood
             ? <p class="quiet">In {duration(between(first.time, standing.at(-1)!.time))}. {words.first}: {within(first)}{subject && `, ${subject}`}</p>
             : subject && <p class="quiet">{subject}</p>}

@@ -16,11 +16,17 @@ export function Files({ of: c, changed }: { of: CaseDetail; changed(): void }): 
   const attach = (input: HTMLInputElement) => run(async () => {
     const files = [...input.files!], large = files.find((file) => file.size > maxMB * 1e6);
     input.value = "";
-    if (large) throw new Error(`A file may have at most ${maxMB} MB, and ${large.name} has more`);
+    if (large) throw new Error(`A file may have at most ${maxMB} MB, and ${large.name} has more${files.length > 1 ? ". None was attached" : ""}`);
+    const failures = [];
     for (const file of files) {
-      await call("POST", `/cases/${c.id}/files`, { name: file.name, data: await base64Of(file) }, AbortSignal.timeout(uploadWithin));
+      try {
+        await call("POST", `/cases/${c.id}/files`, { name: file.name, data: await base64Of(file) }, AbortSignal.timeout(uploadWithin));
+      } catch (failure) {
+        failures.push(`Sending ${file.name} failed: ${(failure as Error).message}`);
+      }
       changed();
     }
+    if (failures.length) throw new Error(failures.join(". "));
   });
   const remove = (f: CaseFile): void => showDialog(<FormDialog title="Delete this file" verb="Delete file" act={() => call("DELETE", pathOf(f)).then(changed)}><p>{f.name} will be gone for good.</p></FormDialog>);
   return (
@@ -47,15 +53,25 @@ export function Files({ of: c, changed }: { of: CaseDetail; changed(): void }): 
   );
 }
 
+const save = (href: string, download = ""): void => Object.assign(document.createElement("a"), { href, download }).click();
+
+/** A browser drops a refused download without the reason, so this first waits for the start of the answer. */
+async function saveIfGiven(href: string): Promise<void> {
+  const response = await fetch(href).catch(() => Promise.reject(new Error("this machine did not answer")));
+  if (!response.ok) throw new Error((await response.json()).message);
+  await response.body!.cancel();
+  save(href);
+}
+
 async function saveCertificate(): Promise<void> {
   const { pem } = await call<FleetCertificate>("GET", "/certificates/fleet");
-  const link = Object.assign(document.createElement("a"), { href: URL.createObjectURL(new Blob([pem])), download: "fleet.pem" });
-  link.click();
+  save(URL.createObjectURL(new Blob([pem])), "fleet.pem");
 }
 
 export function Evidence({ of: c }: { of: CaseDetail }): VNode {
   const [options, setOptions] = useState<Record<string, string>>({ format: "excel" });
-  const { error, run } = useAction();
+  const { busy, error, run } = useAction();
+  const address = `${prefix}/cases/${c.id}/export${query(options)}`;
   const set = (name: string) => (e: { currentTarget: { value: string } }): void => setOptions({ ...options, [name]: e.currentTarget.value });
   const isLarge = c.more || c.count > maxAlerts;
   return (
@@ -69,7 +85,7 @@ export function Evidence({ of: c }: { of: CaseDetail }): VNode {
         {isLarge && <p class="quiet">One export has at most 1,000 alerts, so choose some days.</p>}
         <label><input type="checkbox" onChange={(e) => setOptions({ ...options, full: e.currentTarget.checked ? "true" : "" })} /> Add private notes, verdicts and other farms' layouts</label>
         <div class="buttons">
-          <a class="button primary" href={`${prefix}/cases/${c.id}/export${query(options)}`} download>Export the case</a>
+          <a class="button primary" href={address} download onClick={(e) => (e.preventDefault(), busy || run(() => saveIfGiven(address)))}>Export the case</a>
           <button onClick={() => run(saveCertificate)}>Fleet's certificate</button>
         </div>
         <Problem error={error} />

@@ -61,7 +61,7 @@ function Row({ alert: a, children }: { alert: Alert; children?: VNode | false })
       <td>{a.by_hand ? <Asked alert={a} asked={a.by_hand} /> : <>{ruleName(a)}<p class="quiet">{what(a)}</p></>}</td>
       <td class="num">{!a.by_hand && (a.standing === "withdrawn" ? <s class="quiet">{valueOf(a)}</s> : valueOf(a))}</td>
       <td>{!a.by_hand && <Condition alerts={[a]} />}</td>
-      <td><SnapshotState state={a.state} /></td>
+      <td><SnapshotState state={a.state} farm={a.farm} /></td>
       <td class="num">{children}</td>
     </tr>
   );

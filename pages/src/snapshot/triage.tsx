@@ -13,7 +13,9 @@ import { capital, when } from "../lib/words";
 import { dropKeys, handKeysOn, useKeys } from "./keys";
 
 /** Goes back in time. A search for those with no verdict then begins again with the newest. */
-async function following(alert: Alert, search: Search): Promise<Alert | undefined> {
+async function following(alert: Alert, search: Search): Promise<Pick<Alert, "id"> | undefined> {
+  const named = new URLSearchParams(location.search).get("next");
+  if (named && /^\w+$/.test(named)) return { id: named };
   const find = async (before?: string): Promise<Alert | undefined> =>
     (await call<AlertPage>("GET", `/alerts${query({ ...search, before, limit: 2 })}`)).alerts.find((a) => a.id !== alert.id);
   return (await find(alert.id)) ?? (search.verdict === "none" ? find() : undefined);
