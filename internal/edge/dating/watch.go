@@ -3,6 +3,7 @@ package dating
 import (
 	"cmp"
 	"slices"
+	"sync/atomic"
 
 	"github.com/windsnap/windsnap/internal/sample"
 	"github.com/windsnap/windsnap/internal/snapshot/records"
@@ -64,6 +65,7 @@ type doubt struct {
 	gained    gain
 	live      liveRun
 	climb     climb
+	drift     drift
 	dispute   dispute
 	given     Sent // The last, with the offset that its taker gave.
 }
@@ -141,6 +143,7 @@ func (w *Watch) Add(s Sent, now sample.Time) {
 		d.stirred = now
 	}
 	d.add(s, w.step(), now)
+	w.noteDrift(&s)
 	w.noteGain(now)
 }
 
@@ -237,7 +240,7 @@ func (w *Watch) Check(clocks []records.Clock, now sample.Time) (settled sample.T
 		w.doubt, w.askedLogs = nil, true
 	}
 	d := w.doubt
-	if d == nil || !d.isStale || len(d.sent) > few && now-d.dated < steadyWithin {
+	if d == nil || !d.isStale || len(d.sent) > few && now-d.dated < steadyWithin || len(clocks) == 0 && d.onlyDrifts(now) {
 		return 0, false
 	}
 	settled = w.Settled()
@@ -258,8 +261,9 @@ func (w *Watch) Check(clocks []records.Clock, now sample.Time) (settled sample.T
 	}
 	look = d.stirred > d.dated || course.showsStep || w.needsLogs() && d.keepsOneLag()
 	d.dated, d.isStale = now, false
+	d.drift.noteDated(len(d.sent), differs)
 	switch {
-	case now-max(d.began, d.gained.at) > longestDoubt || len(d.sent) > mostPieces:
+	case d.hasRunOut(now):
 		w.doubt = nil
 	case d.stirred != 0 && now-d.stirred < liveAfter/2:
 		return settled, look
@@ -271,6 +275,10 @@ func (w *Watch) Check(clocks []records.Clock, now sample.Time) (settled sample.T
 	look, d.stirred = d.stirred != 0 || w.needsLogs(), 0
 	w.askedLogs = true
 	return settled, look
+}
+
+func (d *doubt) hasRunOut(now sample.Time) bool {
+	return now-max(d.began, d.gained.at) > longestDoubt || len(d.sent) > mostPieces
 }
 
 // SteppedLately reports whether a turbine's offsets have changed so lately that a late sample may be from either side of that.
@@ -316,6 +324,9 @@ func (w *Watch) MovesUpTo(s *Sent) sample.Time {
 // Heard returns when a sensor that is in doubt last sent.
 func (w *Watch) Heard() sample.Time { return w.doubt.heard }
 
+// PiecesDated, if a test has set it before any work, counts those that watches date.
+var PiecesDated *atomic.Int64
+
 // date reports whether some samples need other offsets or marks than they were last found to.
 func (d *doubt) date(terms Terms, step, now sample.Time) (course Course, differs bool) {
 	slices.SortStableFunc(d.sent, func(a, b Sent) int { return cmp.Compare(a.Arrived, b.Arrived) })
@@ -336,6 +347,9 @@ func (d *doubt) date(terms Terms, step, now sample.Time) (course Course, differs
 			p.first = d.before.Last // It begins with a resend.
 		}
 		pieces = append(pieces, p)
+	}
+	if PiecesDated != nil {
+		PiecesDated.Add(int64(len(pieces)))
 	}
 	terms.Settled, terms.hasResends = d.settled, true
 	course = date(pieces, step, terms)
@@ -388,7 +402,7 @@ func (d *doubt) moveOn(proved *piece) bool {
 	i := slices.IndexFunc(d.sent, func(s Sent) bool { return s.Arrived == proved.arrived && s.Last == proved.last })
 	d.before, d.sent, d.began, d.settled = d.sent[i], d.sent[i+1:], proved.arrived, proved.arrived
 	d.hole = sample.Span{From: proved.last + proved.offset, To: proved.last + proved.offset + 1}
-	d.isBacklog, d.dispute, d.climb.isSpoilt = false, dispute{}, true
+	d.isBacklog, d.dispute, d.climb.isSpoilt, d.drift.mayTell = false, dispute{}, true, true
 	for _, s := range d.sent {
 		d.hole.From = min(d.hole.From, s.First+s.Offset-1)
 	}

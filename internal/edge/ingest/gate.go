@@ -57,17 +57,24 @@ type Gate struct {
 	waited    map[*Place]bool // Those that wait, or have lately been held.
 	brokenOff mesh.Unread
 	spreading
+	door
 }
 
 // NewGate returns the gate of an edge with some processors. workedOff returns when every edge has dealt with what it had
 // been sent by this one, or its context ends.
 func NewGate(processors int, workedOff func(context.Context)) *Gate {
 	least := max(processors, 2) * helpingCost
-	return &Gate{least: least, helping: least, workedOff: workedOff, wake: make(chan struct{}, 1), waited: map[*Place]bool{}, brokenOff: mesh.Unread{}}
+	return &Gate{
+		least: least, helping: least, workedOff: workedOff, wake: make(chan struct{}, 1), waited: map[*Place]bool{}, brokenOff: mesh.Unread{},
+		door: door{knock: make(chan struct{}, 1)},
+	}
 }
 
-// Run lets in helpings until ctx ends.
+// Run lets in helpings, and new connections, until ctx ends.
 func (g *Gate) Run(ctx context.Context) {
+	var admitting sync.WaitGroup
+	defer admitting.Wait()
+	admitting.Go(func() { g.runDoor(ctx) })
 	for sized := time.Now(); g.await(ctx, func() bool { return len(g.line) > 0 }); {
 		if took := time.Since(sized); took >= 2*helpingTime {
 			g.sizeHelping(took)
@@ -78,7 +85,7 @@ func (g *Gate) Run(ctx context.Context) {
 		g.await(reading, func() bool { return g.inside == 0 })
 		cancel()
 		working, cancel := context.WithTimeout(ctx, workPatience)
-		g.workedOff(working)
+		g.workOff(working)
 		cancel()
 	}
 }

@@ -161,7 +161,7 @@ func (g *gateway) authenticate(ctx context.Context, config *tls.Config) (err err
 
 func (g *gateway) serve(ctx context.Context) error {
 	reader := batchproto.Reader{From: g.conn}
-	if err := g.greet(&reader); err != nil {
+	if err := g.greet(ctx, &reader); err != nil {
 		return err
 	}
 	g.writing <- struct{}{}
@@ -216,7 +216,7 @@ func (g *gateway) anyGroup() sample.Group {
 	return sample.Group{}
 }
 
-func (g *gateway) greet(reader *batchproto.Reader) error {
+func (g *gateway) greet(ctx context.Context, reader *batchproto.Reader) error {
 	typ, body, err := reader.Next()
 	if err != nil {
 		return err
@@ -229,6 +229,9 @@ func (g *gateway) greet(reader *batchproto.Reader) error {
 		return batchproto.Errorf(batchproto.CodeVersion, "this edge machine speaks version %d of the protocol, not %d", batchproto.Version, hello.Version)
 	case !g.peer.MayPublish(g.Farm, hello.Turbine):
 		return batchproto.Errorf(batchproto.CodeForbidden, "%s may not send for turbine %d of farm %d", g.peer, hello.Turbine, g.Farm)
+	}
+	if err := g.Gate.Admit(ctx, func() bool { return socket.HasEnded(g.socket) }); err != nil {
+		return err
 	}
 	g.source.Turbine, g.fields = hello.Turbine, NewFieldKinds(g.sink, hello.Turbine)
 	g.name = "batch " + strings.Join(hello.Components, ",")

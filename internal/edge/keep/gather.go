@@ -78,12 +78,14 @@ func (k *Keeper) LocalInTurn(ctx context.Context, q log.Query) (g *Gathered) {
 // readInTurn waits for a turn if the query says so. After a failover, hundreds of channels and tasks read their past.
 // If all did at once, live samples would wait for a processor behind them, come late, and have to be read again too.
 func (k *Keeper) readInTurn(ctx context.Context, q log.Query, read func()) {
-	if q.InTurn && !k.log.HasLittle(q) {
+	if k.needsTurn(q) {
 		sched.Do(ctx, read)
 	} else {
 		read()
 	}
 }
+
+func (k *Keeper) needsTurn(q log.Query) bool { return q.InTurn && !k.log.HasLittle(q) }
 
 func (k *Keeper) local(q log.Query, found log.Found) *Gathered {
 	return &Gathered{Found: found, logs: []oneLog{{Found: found, born: k.log.Born(), stops: k.stopsNear(q)}}, local: len(found.Entries)}
@@ -171,9 +173,16 @@ func (g *Gathered) Vouch() {
 	}
 }
 
-func (k *Keeper) answerRead(ctx context.Context, request readRequest) (reply readReply, _ error) {
-	k.readInTurn(ctx, request.Query, func() { reply = k.replyTo(&request) })
-	return reply, nil
+// answerRead reads nothing for an asker that has gone before its turn.
+func (k *Keeper) answerRead(ctx context.Context, request readRequest) (readReply, error) {
+	if k.needsTurn(request.Query) {
+		turn, err := sched.Take(ctx)
+		if err != nil {
+			return readReply{}, err
+		}
+		defer turn.Leave()
+	}
+	return k.replyTo(&request), nil
 }
 
 func (k *Keeper) replyTo(request *readRequest) readReply {

@@ -107,7 +107,7 @@ func New(opts Options, l *log.Log) *Keeper {
 	k.Mesh.Handle(mesh.KeepRemind, k.receiveReminder)
 	k.Mesh.Handle(mesh.KeepUnknown, k.receiveUnknown)
 	k.secure = mesh.NewMethod(k.Mesh, mesh.KeepSecure, k.answerSecure)
-	k.read = mesh.NewMethod(k.Mesh, mesh.KeepRead, k.answerRead)
+	k.read = mesh.NewMethod(k.Mesh, mesh.KeepRead, k.answerRead).OnlyWhileAsked()
 	k.tally = mesh.NewMethod(k.Mesh, mesh.KeepTally, k.answerTally)
 	k.ask = mesh.NewMethod(k.Mesh, mesh.KeepAsk, k.answerAsk)
 	k.prove = mesh.NewMethod(k.Mesh, mesh.KeepProve, k.answerProve)

@@ -21,14 +21,39 @@ type Query struct {
 	OnlyField bool `cbor:",omitempty"`
 	// InTurn asks the log's keeper to take a turn from the scheduler.
 	InTurn bool `cbor:",omitempty"`
-	// After leaves out the entries that this log had taken by that stamp.
-	After Stamp `cbor:"-"`
+	// After leaves out the entries that this log had taken by that stamp, but for those that Also lists in order. Also needs OnlyField.
+	After Stamp   `cbor:"-"`
+	Also  []Stamp `cbor:"-"`
+	// Stamped asks for the entries' stamps.
+	Stamped bool `cbor:"-"`
+}
+
+// leavesOut reports whether it does so with all from one stamp through another.
+func (q *Query) leavesOut(first, last Stamp) bool {
+	if last > q.After {
+		return false
+	}
+	i, _ := slices.BinarySearch(q.Also, first)
+	return i == len(q.Also) || q.Also[i] > last
+}
+
+// notLeftOut finds those among some records, with no look at the rest.
+func (q *Query) notLeftOut(records []*record) (rest []*record) {
+	byStamp := func(r *record, stamp Stamp) int { return cmp.Compare(r.stamp, stamp) }
+	later, _ := slices.BinarySearchFunc(records, q.After+1, byStamp)
+	for _, stamp := range q.Also {
+		if i, found := slices.BinarySearchFunc(records[:later], stamp, byStamp); found {
+			rest = append(rest, records[i])
+		}
+	}
+	return append(rest, records[later:]...)
 }
 
 // Found is the answer to a Query.
 type Found struct {
 	Entries []Entry
 	Lost    []Loss
+	Stamps  []Stamp // Of the entries, if those were asked for.
 }
 
 // Read returns, in any order, all that is needed to know a span:
@@ -55,6 +80,9 @@ func (l *Log) Read(q Query) Found {
 
 // BytesRead, if a test has set it before any work, counts the data that reads give.
 var BytesRead *atomic.Int64
+
+// HeadersRead is the same, for the entries that reads look at to find those.
+var HeadersRead *atomic.Int64
 
 // HasLittle reports whether a read would find no more than losses, and so costs next to nothing.
 func (l *Log) HasLittle(q Query) bool {
@@ -93,7 +121,7 @@ func (l *Log) beginRead(q Query) *reading {
 	r.found.Lost = l.about.lost(q)
 	for _, s := range r.bearing(l.segments) {
 		p := s.parts[q.Turbine]
-		if p == nil || !p.Kinds.Meets(q.Kinds) || s.last <= q.After {
+		if p == nil || !p.Kinds.Meets(q.Kinds) || q.leavesOut(s.first, s.last) {
 			continue
 		}
 		if r.mayWant(s, p) {
@@ -121,7 +149,7 @@ func (r *reading) mayWant(s *segment, p *part) bool {
 // wants returns the kinds for which a record has something to say of the span.
 func (r *reading) wants(e *record) sample.Kinds {
 	switch {
-	case e.stamp <= r.After, r.OnlyField && e.Form != Field:
+	case r.leavesOut(e.stamp, e.stamp), r.OnlyField && e.Form != Field:
 	case meet(e.extent(), r.Span), r.Arrived && r.Span.Has(e.Arrived):
 		return both(e.Kinds, r.Kinds)
 	case e.lasts() && e.Span.To <= r.Span.From:
@@ -132,7 +160,7 @@ func (r *reading) wants(e *record) sample.Kinds {
 
 func (r *reading) readSpan() error {
 	for _, v := range r.within {
-		if !r.Bare { // That is to find damage.
+		if !r.Bare && r.Also == nil { // The one is to find damage, and the other wants only a few.
 			r.log.warmUp(v, r.Kinds)
 		}
 		err := r.log.open(v)
@@ -142,6 +170,12 @@ func (r *reading) readSpan() error {
 		if err != nil {
 			r.damage.addPart(v, r.carries)
 			continue
+		}
+		if v.file == nil && r.Also != nil {
+			v.records = r.notLeftOut(v.records)
+		}
+		if HeadersRead != nil {
+			HeadersRead.Add(int64(len(v.records)))
 		}
 		wanted := make([]sample.Kinds, len(v.records))
 		for row, e := range v.records {
@@ -174,7 +208,9 @@ func (r *reading) entries() (entries []Entry) {
 		} else if len(kinds) == 1 {
 			part = e.only(kinds[0], r.Kinds)
 		}
-		entries = append(entries, part)
+		if entries = append(entries, part); r.Stamped {
+			r.found.Stamps = append(r.found.Stamps, e.stamp)
+		}
 	}
 	return entries
 }
@@ -232,7 +268,7 @@ func (r *reading) readNextBatches() error {
 func (r *reading) findNextBatches(v *view, kinds sample.Kinds, next map[sample.KindID]nextBatch) {
 	for row, e := range v.records {
 		from := e.extent().From
-		if e.Form != Batch || from < r.Span.To || e.stamp <= r.After {
+		if e.Form != Batch || from < r.Span.To || r.leavesOut(e.stamp, e.stamp) {
 			continue
 		}
 		for kind := range both(e.Kinds, kinds).All() {

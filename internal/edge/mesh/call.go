@@ -61,6 +61,18 @@ func (method *Method[Request, Reply]) behindMessages() *Method[Request, Reply] {
 	return method
 }
 
+// OnlyWhileAsked has each answer's context end when its asker has surely stopped waiting, and returns the method.
+// That is for work which leaves nothing behind but its reply.
+func (method *Method[Request, Reply]) OnlyWhileAsked() *Method[Request, Reply] {
+	answer := method.mesh.methods[method.kind]
+	method.mesh.methods[method.kind] = func(ctx context.Context, body []byte) []byte {
+		ctx, cancel := context.WithTimeout(ctx, callTimeout)
+		defer cancel()
+		return answer(ctx, body)
+	}
+	return method
+}
+
 // Call asks one edge, which may be this one.
 func (method *Method[Request, Reply]) Call(ctx context.Context, to string, request Request) (Reply, error) {
 	if to == method.mesh.self {

@@ -11,6 +11,7 @@ func (f *Feed) Lateness() sample.Time {
 type waiting struct {
 	unreadFrom sample.Time // Zero if there are none.
 	hasWaited  bool
+	isHeard    bool // HearResend has had the entry at hand.
 	// It has had samples up to heldThrough since heldSince.
 	heldThrough, heldSince sample.Time
 }
@@ -39,8 +40,8 @@ func (f *Feed) WaitFor(unreadFrom sample.Time) {
 	}
 }
 
-// MissHearing says that it is not given some resend. It then has no hearing times, as if it had waited.
-func (f *Feed) MissHearing() { f.hasWaited = true }
+// MissHearing says that it is not given some resend. Unless HearResend has just had that, it then has no hearing times, as if it had waited.
+func (f *Feed) MissHearing() { f.hasWaited, f.isHeard = f.hasWaited || !f.isHeard, false }
 
 // HasWaited reports whether it ever has.
 func (f *Feed) HasWaited() bool { return f.hasWaited }

@@ -3,6 +3,7 @@ package series
 import (
 	"cmp"
 	"slices"
+	"sync"
 
 	"github.com/windsnap/windsnap/internal/edge/log"
 	"github.com/windsnap/windsnap/internal/sample"
@@ -15,16 +16,16 @@ import (
 // leastChanges is how often resent values must change, for no clock that has stepped back to give the same.
 const leastChanges = 8
 
-// WithoutResends returns an entry without the samples of some periodic kinds that others have, or nil if nothing else is new.
-// It returns the entry itself unless the values prove those to be resends.
-func WithoutResends(e *log.Entry, others []*log.Entry, shapes []Shape) *log.Entry {
-	if rest, changes := withoutRepeated(e, others, shapes); changes >= leastChanges {
-		return rest
+// ResendReach returns the span whose samples show whether an entry's are resends.
+func ResendReach(e *log.Entry, shapes []Shape) sample.Span {
+	reach := e.Span
+	for _, shape := range shapes {
+		reach.From = min(reach.From, e.Span.From-min(shape.Period*3/2, sample.Second))
 	}
-	return e
+	return reach
 }
 
-// FirstCopies is WithoutResends for a kind's entries in their order, whose source has been on time after them. That takes the place of the proof.
+// FirstCopies is Sifted.WithoutResends for a kind's entries in their order, whose source has been on time after them. That takes the place of the proof.
 func FirstCopies(entries []*log.Entry, shape Shape) (firsts []*log.Entry) {
 	furthest := map[uint32]*log.Entry{} // By the gateway of its signs of life.
 	for _, e := range entries {
@@ -52,7 +53,7 @@ func after(last, e *log.Entry, before []*log.Entry, shape Shape) *log.Entry {
 	switch {
 	case e == last, e.Span.From >= last.Span.To:
 	case !shape.OnChange && (isOfAnotherEdge || e.Span.From+shape.Period/2 < last.Span.To):
-		e, _ = withoutRepeated(e, before, []Shape{shape})
+		e, _ = withoutRepeated(e, before, []Shape{shape}, func(sample.KindID, []bool) {})
 	case isOfAnotherEdge && e.Span.To <= last.Span.To:
 		return nil
 	case isOfAnotherEdge:
@@ -63,26 +64,32 @@ func after(last, e *log.Entry, before []*log.Entry, shape Shape) *log.Entry {
 }
 
 // withoutRepeated also counts how often the repeated values change. It leaves all of an entry that contradicts another.
-func withoutRepeated(e *log.Entry, others []*log.Entry, shapes []Shape) (rest *log.Entry, changes int) {
+// For each of its kinds, it tells which of the others have a sample in its ResendReach that those before them lack.
+func withoutRepeated(e *log.Entry, others []*log.Entry, shapes []Shape, tell func(sample.KindID, []bool)) (rest *log.Entry, changes int) {
+	s := resendSieves.Get().(*resendSieve)
+	defer resendSieves.Put(s)
+	s.span, s.changes, s.hasRepeats = sample.Span{}, 0, false
 	rest = new(*e)
-	rest.Span, rest.Data = sample.Span{}, nil
+	rest.Data = nil
 	var kinds []sample.KindID
-	var s resendSieve
+	isPlain, reach := true, ResendReach(e, shapes)
 	for kind, section := range e.Sections() {
 		i := slices.IndexFunc(shapes, func(shape Shape) bool { return shape.Kind == kind })
 		if i < 0 {
 			kinds, rest.Data = append(kinds, kind), append(rest.Data, section...)
 			continue
 		}
-		if !s.sift(e, section, others, shapes[i]) {
-			return e, 0
+		s.gather(others, shapes[i], reach)
+		tell(kind, s.isNeeded)
+		if isPlain = isPlain && s.sift(section); !isPlain {
+			continue
 		}
 		if slices.Contains(kinds, kind) && len(s.fresh) > 0 || slices.ContainsFunc(s.fresh, func(r Reading) bool { return r.HasTime() }) {
 			kinds, rest.Data = append(kinds, kind), log.AppendSection(rest.Data, kind, AppendReadings(nil, s.fresh))
 		}
 	}
 	switch {
-	case !s.hasRepeats:
+	case !isPlain || !s.hasRepeats:
 		return e, 0
 	case s.span.Empty():
 		return nil, s.changes
@@ -93,42 +100,75 @@ func withoutRepeated(e *log.Entry, others []*log.Entry, shapes []Shape) (rest *l
 
 // resendSieve is that work, a section at a time.
 type resendSieve struct {
-	had, fresh []Reading // Of the kind at hand.
+	// These are of the kind at hand. had has each sensor's samples in order of time, and no copy of one.
+	had          [][]earlierSample
+	fresh        []Reading
+	isNeeded     []bool
+	mayBeRounded bool // Its values can then return within one time.
+
 	span       sample.Span
 	changes    int
 	hasRepeats bool
 }
 
-func bySensorsTime(a, b Reading) int { return bySensorAndTime(&a, &b) }
+var resendSieves = sync.Pool{New: func() any { return new(resendSieve) }}
 
-// sift reports false if only the whole log can say what a section's samples are.
-func (s *resendSieve) sift(e *log.Entry, section []byte, others []*log.Entry, shape Shape) bool {
-	near := sample.Span{From: e.Span.From - min(shape.margin(), sample.Second), To: e.Span.To}
-	s.had, s.fresh = s.had[:0], s.fresh[:0]
-	mayBeRounded := shape.Period <= sample.Second/2 // Its values can then return within one time.
-	for _, other := range others {
-		if other.Flags != 0 || other.Span.Clip(near).Empty() {
+// gather decodes what some entries have of a kind in a span.
+func (s *resendSieve) gather(others []*log.Entry, shape Shape, span sample.Span) {
+	s.had, s.isNeeded = slices.Grow(s.had[:0], shape.Sensors)[:shape.Sensors], append(s.isNeeded[:0], make([]bool, len(others))...)
+	for sensor := range s.had {
+		s.had[sensor] = s.had[sensor][:0]
+	}
+	s.mayBeRounded = shape.Period <= sample.Second/2
+	for of, other := range others {
+		if other.Flags != 0 || other.Span.Clip(span).Empty() {
 			continue
 		}
 		for r := range readingsOf(other, shape.Kind) {
-			if mayBeRounded = mayBeRounded && (!r.HasTime() || r.MayBeRounded()); r.HasTime() && near.Has(r.Farm()) {
-				s.had = append(s.had, *r)
+			s.mayBeRounded = s.mayBeRounded && (!r.HasTime() || r.MayBeRounded())
+			if r.HasTime() && span.Has(r.Farm()) && int(r.Sensor) < shape.Sensors {
+				s.had[r.Sensor] = append(s.had[r.Sensor], earlierSample{*r, of})
 			}
 		}
 	}
-	slices.SortFunc(s.had, bySensorsTime)
-	for in := openBody(log.SectionBody(section)); in.next(); {
+	for sensor, all := range s.had {
+		slices.SortFunc(all, func(a, b earlierSample) int { return cmp.Or(cmp.Compare(a.Time, b.Time), a.of-b.of) })
+		had, sameTime := all[:0], 0
+		for _, one := range all {
+			if sameTime < len(had) && had[sameTime].Time != one.Time {
+				sameTime = len(had)
+			}
+			if !slices.ContainsFunc(had[sameTime:], one.isCopy) {
+				had, s.isNeeded[one.of] = append(had, one), true
+			}
+		}
+		s.had[sensor] = had
+	}
+}
+
+// sift reports false if only the whole log can say what a section's samples are.
+func (s *resendSieve) sift(section []byte) bool {
+	s.fresh = s.fresh[:0]
+	for in, i, last := openBody(log.SectionBody(section)), 0, uint16(0); in.next(); last = in.Sensor {
 		r := in.Reading
-		i, isRepeat := slices.BinarySearchFunc(s.had, r, bySensorsTime)
-		switch {
+		var had, same []earlierSample
+		if r.Sensor != last {
+			i = 0
+		}
+		if int(r.Sensor) < len(s.had) {
+			had = s.had[r.Sensor]
+		}
+		switch i, same = atTimeOf(had, i, &r); {
 		case r.Mode == Stalled:
 			s.fresh = append(s.fresh, r)
-		case !r.HasTime() || r.Offset != 0 || r.Session != 0 || isRepeat && (mayBeRounded || !allSay(s.had[i:], r)):
+		case !r.HasTime() || r.Offset != 0 || r.Session != 0:
 			return false
-		case !isRepeat:
+		case len(same) == 0:
 			s.fresh, s.span = append(s.fresh, r), s.span.Hull(sample.Span{From: r.Time - 1, To: r.Time})
+		case s.mayBeRounded || len(same) > 1 || !same[0].isCopy(earlierSample{Reading: r}):
+			return false
 		default:
-			if s.hasRepeats = true; i > 0 && s.had[i-1].Sensor == r.Sensor && s.had[i-1].Value != r.Value {
+			if s.hasRepeats = true; i > 0 && had[i-1].Value != r.Value {
 				s.changes++
 			}
 		}
@@ -136,15 +176,8 @@ func (s *resendSieve) sift(e *log.Entry, section []byte, others []*log.Entry, sh
 	return true
 }
 
-// allSay reports whether the first of some samples, as far as they have another's sensor and time, are copies of that.
-func allSay(had []Reading, r Reading) bool {
-	for _, one := range had {
-		if bySensorsTime(one, r) != 0 {
-			break
-		}
-		if one.Mode, one.Catalog = r.Mode, r.Catalog; !isSameSample(one, r) { // A birth or a twin's other leg may bring it.
-			return false
-		}
-	}
-	return true
+// isCopy allows for a birth or a twin's other leg, which may bring the same sample.
+func (s earlierSample) isCopy(other earlierSample) bool {
+	s.Mode, s.Catalog = other.Mode, other.Catalog
+	return isSameSample(s.Reading, other.Reading)
 }

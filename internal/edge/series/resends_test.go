@@ -45,7 +45,7 @@ func TestOnlyRepeatsOfValuesThatChangeAreResends(t *testing.T) {
 		if c.isWhole {
 			c.want = c.again
 		}
-		if got := WithoutResends(c.again, []*log.Entry{c.had}, []Shape{oneSensor}); !reflect.DeepEqual(got, c.want) {
+		if got := new(Sifted).WithoutResends(c.again, []Logged{{Entry: c.had}}, []Shape{oneSensor}, 0); !reflect.DeepEqual(got, c.want) {
 			t.Errorf("%s: got %+v, want %+v", name, got, c.want)
 		}
 	}
@@ -61,7 +61,7 @@ func TestAValueThatReturnsWithinARoundedTimeIsNoResend(t *testing.T) {
 		e.Data = log.AppendSection(nil, 0, AppendReadings(nil, readings))
 		return e
 	}
-	if again := message(2); WithoutResends(again, []*log.Entry{message(1)}, []Shape{oneSensor}) != again {
+	if again := message(2); new(Sifted).WithoutResends(again, []Logged{{Entry: message(1)}}, []Shape{oneSensor}, 0) != again {
 		t.Error("it is taken for one")
 	}
 }

@@ -7,6 +7,7 @@ import (
 
 	"github.com/windsnap/windsnap/internal/edge/log"
 	"github.com/windsnap/windsnap/internal/edge/route"
+	"github.com/windsnap/windsnap/internal/edge/series"
 	"github.com/windsnap/windsnap/internal/edge/state"
 	"github.com/windsnap/windsnap/internal/sample"
 	"github.com/windsnap/windsnap/internal/snapshot/records"
@@ -42,6 +43,7 @@ type lane struct {
 
 	lateInput
 	stragglers stragglers
+	sifted     series.Sifted
 	dates      misdated
 	waits      waits
 	lastHeard  time.Time    // When a gateway last was.

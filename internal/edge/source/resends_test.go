@@ -14,15 +14,19 @@ import (
 
 // sendLively has a field gateway send an edge a span, in which each value is new.
 func (f *farm) sendLively(taker string, from, to sample.Time) {
+	f.keep(taker, f.lively(from, to))
+	time.Sleep(100 * time.Millisecond)
+}
+
+func (f *farm) lively(from, to sample.Time) log.Entry {
 	var readings []series.Reading
 	for _, t := range edgetest.Times(edgetest.Temps(f.span(from, to), edgetest.Mild)) {
 		readings = append(readings, series.Reading{Time: t, Value: (t - f.t0).Seconds()})
 	}
-	f.keep(taker, log.Entry{
+	return log.Entry{
 		Turbine: 1, Form: log.Field, Arrived: sample.Now(), Span: sample.Span{From: readings[0].Time - 1, To: readings[len(readings)-1].Time},
 		Kinds: sample.KindsOf(nacelle.Kind), Data: log.AppendSection(nil, nacelle.Kind, series.AppendReadings(nil, readings)),
-	})
-	time.Sleep(100 * time.Millisecond)
+	}
 }
 
 // A gateway leaves an edge that is cut off, and resends. That edge then delivers what it had, now behind the gateway and now ahead.

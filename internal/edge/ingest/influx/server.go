@@ -83,7 +83,7 @@ func connectionOf(r *http.Request) *connection {
 	return r.Context().Value(connectionKey{}).(*connection)
 }
 
-var errBusy = errors.New("the farm is behind, and had no room for this backlog in time: send it again")
+var errBusy = errors.New("the farm is behind, and had no room for this write in time: send it again")
 
 type handler struct {
 	inputs *field.Inputs
@@ -169,13 +169,20 @@ func (h *handler) write(w http.ResponseWriter, r *http.Request) {
 	}
 	conn := connectionOf(r)
 	place := conn.place.Swap(nil)
+	from := ingest.SenderAt(who.Name, r.RemoteAddr)
+	turn, cancel := context.WithTimeoutCause(r.Context(), turnPatience, errBusy)
+	defer cancel()
 	if place == nil {
-		place, began = h.inputs.Gate.NewPlace(), conn.made
+		if began = conn.made; h.inputs.Gate.Admit(turn, nil) != nil {
+			h.paces.NoteWait(from, began)
+			h.refuse(w, who, &refusal{http.StatusServiceUnavailable, field.NotReady, errBusy.Error()})
+			return
+		}
+		place = h.inputs.Gate.NewPlace()
 		place.Expect(room.body.Len() / textPerByte)
 	}
 	defer conn.place.Store(place)
-	from := ingest.SenderAt(who.Name, r.RemoteAddr)
-	problems, refused, err := h.commit(r.Context(), who, cmp.Or(query.Get("bucket"), query.Get("db")), newLines(room.body.Bytes(), unit, &room.point), conn.made, place, h.paces.IsPaced(from))
+	problems, refused, err := h.commit(r.Context(), turn, who, cmp.Or(query.Get("bucket"), query.Get("db")), newLines(room.body.Bytes(), unit, &room.point), conn.made, place, h.paces.IsPaced(from))
 	if err != nil || place.HasBacklog() {
 		h.paces.NoteWait(from, began)
 	}
@@ -195,10 +202,8 @@ func (h *handler) write(w http.ResponseWriter, r *http.Request) {
 	}
 }
 
-// commit returns when two disks have all of a body that was not refused.
-func (h *handler) commit(ctx context.Context, who trust.Identity, bucket string, body *lines, connected sample.Time, place *ingest.Place, paced bool) (problems []field.Problem, refused int, err error) {
-	turn, cancel := context.WithTimeoutCause(ctx, turnPatience, errBusy)
-	defer cancel()
+// commit returns when two disks have all of a body that was not refused. It waits for its first turn only until another context ends.
+func (h *handler) commit(ctx, turn context.Context, who trust.Identity, bucket string, body *lines, connected sample.Time, place *ingest.Place, paced bool) (problems []field.Problem, refused int, err error) {
 	var waits []func() error
 	for more := true; more; {
 		var write *field.Write

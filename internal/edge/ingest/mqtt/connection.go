@@ -82,6 +82,9 @@ func newConnection(s *session) *connection {
 
 // serve starts with the CONNACK. It returns why the connection ended, or nil if the client said goodbye.
 func (c *connection) serve(ctx context.Context, connected *clients, accepted packet) error {
+	if err := c.awaitAdmission(ctx); err != nil {
+		return err
+	}
 	c.inUse, c.endUse = context.WithCancel(ctx)
 	defer c.endUse()
 	c.patient, c.endPatience = context.WithCancel(c.inUse)
@@ -118,6 +121,29 @@ func (c *connection) serve(ctx context.Context, connected *clients, accepted pac
 	}
 	others.Wait()
 	return err
+}
+
+// awaitAdmission holds the CONNACK back while the edge owes answers, and fails if the client leaves meanwhile.
+// One that sends without waiting for it is let in at once, since what has arrived at QoS 0 can't wait.
+func (c *connection) awaitAdmission(ctx context.Context) error {
+	if c.inputs.Gate.TryAdmit() {
+		return nil
+	}
+	silent, stop := context.WithCancel(ctx)
+	defer stop()
+	_ = c.conn.SetReadDeadline(time.Time{}) // If it fails, so does the read.
+	peeked := make(chan error)
+	go func() {
+		_, err := c.codec.reader.Peek(1)
+		stop()
+		peeked <- err
+	}()
+	_ = c.inputs.Gate.Admit(silent, nil) // The peek says why not.
+	_ = c.conn.SetReadDeadline(time.Now())
+	if err := <-peeked; !errors.Is(err, os.ErrDeadlineExceeded) {
+		return err
+	}
+	return ctx.Err()
 }
 
 func (c *connection) read() error {

@@ -1,0 +1,63 @@
+package ingest_test
+
+import (
+	"context"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/windsnap/windsnap/internal/base/chans"
+	"github.com/windsnap/windsnap/internal/edge/ingest"
+)
+
+// lateGate returns one whose farm has just been too slow to work off a helping. That takes as long as its result says.
+func lateGate(t *testing.T) (*ingest.Gate, *atomic.Int64) {
+	delay := new(atomic.Int64)
+	delay.Store(int64(3 * time.Second))
+	gate := ingest.NewGate(2, func(ctx context.Context) { chans.Sleep(ctx, time.Duration(delay.Load())) })
+	go gate.Run(t.Context())
+	place := gate.NewPlace()
+	place.Expect(1 << 20)
+	must(t, place.Enter(t.Context()))
+	place.Leave()
+	time.Sleep(3 * time.Second)
+	return gate, delay
+}
+
+func TestAnEdgeThatOwesAnswersTakesOnOneConnectionEachTimeThatItHasWorkedOffTheLast(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		gate, delay := lateGate(t)
+		var admitted atomic.Int32
+		var all sync.WaitGroup
+		for i := range 30 {
+			all.Go(func() {
+				if gate.Admit(t.Context(), func() bool { return i%3 != 0 }) == nil {
+					admitted.Add(1)
+				}
+			})
+			synctest.Wait()
+		}
+		time.Sleep(10 * time.Second)
+		if got := admitted.Load(); got != 3 {
+			t.Errorf("it took on %d connections while the farm worked off its queues three times", got)
+		}
+		delay.Store(0)
+		all.Wait()
+		if got := admitted.Load(); got != 10 || !gate.TryAdmit() {
+			t.Errorf("it took on %d connections, of 10 whose gateways stayed, and is open: %t", got, gate.TryAdmit())
+		}
+	})
+}
+
+func TestAnEdgeThatOwedAnswersLongAgoKeepsNobodyWaiting(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		gate, delay := lateGate(t)
+		delay.Store(0)
+		began := time.Now()
+		if must(t, gate.Admit(t.Context(), nil)); time.Since(began) > 0 || !gate.TryAdmit() {
+			t.Errorf("the connection waited for %v", time.Since(began))
+		}
+	})
+}
