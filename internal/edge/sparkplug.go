@@ -27,10 +27,10 @@ func (s sink) Declared(device uint64) (digest uint64) {
 	return digest
 }
 
-// GatherWhole is Gather, and reports whether the edges in reach have a copy of every entry.
+// GatherWhole is Gather, and reports whether no edge's return can bring more.
 func (s sink) GatherWhole(ctx context.Context, q log.Query) (entries []log.Entry, isWhole bool) {
 	found := s.keeper.Gather(ctx, q)
-	return found.Entries, !found.Blind()
+	return found.Entries, found.IsWhole()
 }
 
 // Local reads this edge's log alone.

@@ -23,7 +23,7 @@ const AwaitsBirth = "awaits_birth"
 
 // Lots is what parking needs of the farm.
 type Lots interface {
-	// GatherWhole is Gather, and reports whether the edges in reach have a copy of every entry.
+	// GatherWhole is Gather, and reports whether no edge's return can bring more.
 	GatherWhole(ctx context.Context, q log.Query) (entries []log.Entry, isWhole bool)
 	// Local reads this edge's log alone.
 	Local(q log.Query) []log.Entry
