@@ -120,7 +120,7 @@ func SignOfLife(of lastvalue.Origin, traits lastvalue.Traits, span sample.Span) 
 
 // addSign takes an Alive notice or a change.
 func (g *group) addSign(e *log.Entry, r *Reading) {
-	if g.voided[e.ID] || !r.isHeard() {
+	if g.voided[e.ID] || !r.isHeard() || r.Mode == Last {
 		return
 	}
 	sign := lastvalue.Sign{Origin: r.origin(), Sent: e.Span, IsChange: r.Mode != Alive, IsWord: r.Mode == Alive && r.Traits&lastvalue.Subscribed != 0}

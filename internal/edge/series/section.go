@@ -76,7 +76,7 @@ const (
 	Replay
 	// Alive says whose signs of life its entry has. It is for the whole kind. See SignOfLife.
 	Alive
-	// Last is Timed, for a periodic sensor's last sample that a gateway repeats when it connects. If that is old,
+	// Last is Timed, for a sensor's last sample that a gateway or its broker repeats when it connects. If that is old,
 	// the sensor has not been heard from.
 	Last
 	// Again is Untimed, from a message that has come before. It has the time that the message got then, and no other has.

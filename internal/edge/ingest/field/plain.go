@@ -50,7 +50,7 @@ func (w *Write) AddAgain(place int, p *Part, name []byte, memo *Memo, r *Reading
 
 // addPlain reports false, and adds nothing, for a sample that is not.
 func (w *Write) addPlain(p *Part, of *Memo, r *Reading) bool {
-	if !of.isPeriodic || r.Mode != Live || r.Time <= p.plainAfter || r.Time > year2200 || p.misnamed || w.refusing || r.Guess == undeclaredZero || w.count >= MaxReadings {
+	if !of.isPeriodic || r.Mode != Live || r.Time <= p.plainAfter || r.Time > year2200 || p.misnamed || w.refusing || w.mayBeReplay || r.Guess == undeclaredZero || w.count >= MaxReadings {
 		return false
 	}
 	w.count++

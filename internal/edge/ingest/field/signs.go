@@ -52,7 +52,7 @@ func (w *Write) addHeartbeat(p *Part, name []byte, r Reading) bool {
 	if !IsKey(name, Heartbeat) {
 		return false
 	}
-	if r.Quality == 0 && r.Mode < Doubt && !w.refusing && w.willOf == 0 && w.count < MaxReadings && (!w.mayBeReplay || r.Time != NoTime) {
+	if r.Quality == 0 && r.Mode < Doubt && !w.refusing && w.willOf == 0 && w.count < MaxReadings && !w.isReplay(r.Time, 0) {
 		w.count++
 		v := w.voice(p, r.Source.id)
 		v.beats = append(v.beats, w.signAt(r.Time))

@@ -76,7 +76,7 @@ func (t *turbine) prepare(ctx context.Context, w *Write, p *Part) (entries []log
 			onChange = append(onChange, kind)
 		case len(p.readings[kind]) > 0:
 			periodic = append(periodic, kind)
-			if cat.Hz(p.entry, kind) >= slowestSign && !areReplays(p.readings[kind]) {
+			if cat.Hz(p.entry, kind) >= slowestSign && !w.areReplays(p.readings[kind]) {
 				signs = append(signs, kind)
 			}
 		}

@@ -63,6 +63,7 @@ type Write struct {
 	refusing    bool            // What is being added has been refused.
 	voices      map[int]voices  // By turbine.
 	mayBeReplay bool            // The message at hand may be an old one that a broker has retained.
+	hasReplays  bool            // Some message has been.
 	declared    Gateway
 	leg         series.Leg // Zero unless it is a twin's.
 	raised      []*question
@@ -271,8 +272,8 @@ func (w *Write) addAny(place int, p *Part, name []byte, r Reading) {
 		lose(NoTime)
 		w.Refuse(place, TooLarge, func() string { return fmt.Sprintf("a message may hold %d samples at most", MaxReadings) })
 	case r.Time != NoTime:
-		w.addStamped(p, sensors, r, stamp{r.Time, series.Timed})
-	case w.mayBeReplay:
+		w.addStamped(p, sensors, r, w.stampOf(p, sensors[0], r.Time))
+	case w.isReplay(NoTime, 0):
 		w.addReplay(place, p, sensors, r)
 	case w.declared.IsTwin && w.willOf == 0:
 		lose(NoTime)
