@@ -48,3 +48,8 @@ The duty is logged with the birth. Its edge looks at once and at growing interva
 **Test.** `TestDataIsTakenBackThoughItsEdgeNeverHearsOfItsBirths` and `TestDataIsTakenBackThoughBothEdgesStop` failed before. `TestAStoppedEdgesClaimSpoilsNothingThatAnotherReads` guards the cost.
 
 **Left, by reading.** The duty lasts as long as the logs keep the birth. Data in the same write and millisecond as a birth passes for that birth's own values.
+
+## The missing mark
+
+With no timestamp, nothing can take such a value back. So behind a relay, data by alias whose payload has none is marked `alias_unconfirmed`, unless aliases are declared fixed, and health says so. Sparkplug asks for that timestamp, so few nodes pay.
+`TestDataByAliasWithNoTimestampIsMarkedBehindARelay` failed before. Data with a timestamp whose births never come still has no mark: it would have to be on all data.

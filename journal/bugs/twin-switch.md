@@ -18,5 +18,13 @@ With `-twins -load 20` and no allowance at all, the audit's seed 9100045 (`most`
 **Left as it was.** A gap in `seq` on an open connection counts for both legs, since the other may be behind, and end before it has come that far.
 A leg that is behind counts as standing until its connection was last heard, as a lone bridge does.
 
-**Open.** A move that begins with a birth, resent or new, voids no doubt, even if the numbers show that nothing is missing. With two bridges it takes the loss of both, but each one's request for a birth also reaches the other's queue.
-`TestKnownASwitchIsKnownThroughAMoveThatBeginsWithAResentBirth` is the expected failure. The audit allows a span only where both bridges had lost their connections, and counts an episode whose gate it hides as `doubted_gates`.
+## A move that begins with a birth
+
+**Cause.** Only data before a birth was held against the last connection's numbers.
+
+**Fix.** A birth whose number and hash that connection had logged voids the doubts about its first copy (`resentFrom` in `mqtt/moved.go`). That costs one more look in the logs for each node and connection.
+
+**Tests.** `TestASwitchIsKnownThroughAMoveThatBeginsWithAResentBirth`, which was the expected failure, and `TestASwitchIsKnownThroughAMoveThatResendsItsDevicesBirth`.
+
+**Left.** A new birth begins the numbers again, so nothing shows what was lost just before it. That is [cable-7](cable-7.md)'s limit, and lasts until the times of the birth's values.
+The audit allows a span only where both bridges had lost their connections, and counts an episode whose gate it hides as `doubted_gates`.

@@ -27,11 +27,32 @@ func (s *Sensor) isFreed(doubt *Notice, t sample.Time) bool {
 	return slices.ContainsFunc(s.notices.through(t).after(doubt.From-sample.Millisecond), func(n Notice) bool { return n.Kind == Unbind && n.ends(doubt) })
 }
 
-// HandOver returns the Unbind that voids the Doubts about a gateway's last birth up to a time, or nil if one had arrived by then.
+// boundAt returns when a gateway's connection last vouched for the value, up to a time, or zero.
+func (s *Sensor) boundAt(gateway uint32, t sample.Time) sample.Time {
+	for _, n := range slices.Backward(s.notices.through(t)) {
+		if n.vouches() && n.Gateway == gateway {
+			return n.Time
+		}
+	}
+	return 0
+}
+
+// vouches reports whether a notice begins a connection's word for a value.
+func (n *Notice) vouches() bool { return n.Kind == Affirm || n.Kind == Resume && n.Gateway != 0 }
+
+// Lasted is Outlast for a connection that still stands. It returns nil unless that was the last to vouch for the value.
+func (s *Sensor) Lasted(gateway uint32, born, now sample.Time) *Notice {
+	if s.boundAt(gateway, now) != born {
+		return nil
+	}
+	return s.Outlast(gateway, born, now, now)
+}
+
+// HandOver returns the Unbind that voids the Doubts about a gateway's last connection up to a time, or nil if one had arrived by then.
 func (s *Sensor) HandOver(gateway uint32, stood sample.Time) *Notice {
 	const earliestDoubt = 30 * sample.Second // The farm knows of any process that it was alive since.
 	own := s.ofGateway(gateway)
-	born := own.AffirmedAt(stood + 1)
+	born := own.boundAt(gateway, stood+1)
 	if born == 0 || own.firstDoubt(gateway, born, stood) != nil {
 		return nil
 	}
@@ -99,7 +120,7 @@ func (s *Sensor) connections(changes []Change) (open []Connection) {
 			doubts = append(doubts, n)
 		case n.Kind == Unbind:
 			freed = append(freed, n.Entry.Taker)
-		case n.Kind == Affirm || n.Kind == Resume && n.Gateway != 0:
+		case n.vouches():
 			c := Connection{Taker: n.Entry.Taker, Replaced: replaced, affirm: n}
 			c.hear(changes)
 			hasGoneOn := c.Taker != 0 && c.Taker == successor // So it has told of any end itself.

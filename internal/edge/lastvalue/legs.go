@@ -36,13 +36,17 @@ func (s *Sensor) OfLeg(leg uint32) *Sensor {
 	return s.with(func(n *Notice) bool { return n.Leg == leg || n.Leg == 0 && n.Kind == Doubt && n.isOfAConnection() })
 }
 
-// stood returns the parts of a span in which a leg has had a birth, and no doubt since. No history makes up for one: the other leg may have brought that.
+// OfNoLeg returns the sensor, to be read only, as it was before its gateway was a twin.
+func (s *Sensor) OfNoLeg() *Sensor { return s.with(func(n *Notice) bool { return n.Leg == 0 }) }
+
+// stood returns the parts of a span in which a leg has vouched, and had no doubt since. No history makes up for one: the other leg may have brought that.
 func (s *Sensor) stood(leg uint32, span sample.Span) sample.Spans {
 	own := s.OfLeg(leg)
-	if len(own.affirms) == 0 {
+	first := slices.IndexFunc(own.notices, func(n Notice) bool { return n.vouches() })
+	if first < 0 {
 		return nil
 	}
-	return own.doubtedSince(new(Change), 0, span, new(Lives)).Holes(span.Clip(since(own.affirms[0])))
+	return own.doubtedSince(new(Change), 0, span, new(Lives)).Holes(span.Clip(since(own.notices[first].Time)))
 }
 
 // StandingLegs counts those that stand just after a time.

@@ -16,16 +16,29 @@ var aliasQuestion = &question{
 	setting: func(g Gateway) string { return g.Aliases },
 }
 
+var unstampedQuestion = &question{
+	about:   "Sparkplug data by alias through a relay, with no timestamp to show which birth it is of",
+	flag:    "--aliases fixed, or its nodes send timestamps",
+	marked:  aliasQuestion.marked,
+	setting: aliasQuestion.setting,
+}
+
 // HasFixedAliases reports whether each of the gateway's aliases stands for the same in every birth.
 func (w *Write) HasFixedAliases() bool { return w.declared.Aliases == api.AliasesFixed }
 
 // MayGuessAliases reports whether its credentials are inherited, and the site has not said.
 func (w *Write) MayGuessAliases() bool { return w.declared.IsInherited && w.declared.Aliases == "" }
 
-// GuessAlias marks a reading that is yet to be added.
-func (w *Write) GuessAlias(r *Reading) {
+// GuessAlias returns the mark of a reading that goes by the last birth which the farm has seen.
+func (w *Write) GuessAlias() series.Guess {
 	w.raise(aliasQuestion)
-	r.Guess = series.AliasHolds
+	return series.AliasHolds
+}
+
+// GuessUnstamped is GuessAlias for data whose birth may have been another that has yet to come.
+func (w *Write) GuessUnstamped() series.Guess {
+	w.raise(unstampedQuestion)
+	return series.AliasHolds
 }
 
 // AliasAdvice ends a sentence about data that waits for a birth.

@@ -26,6 +26,13 @@ func (w *Write) DeclaredDigest(device string) uint64 { return w.in.Sink.Declared
 // Version is that of the catalogue by which the write reads names.
 func (w *Write) Version() int { return w.index.cat.Version }
 
+// KnownTurbine is Turbine, and refuses nothing.
+func (w *Write) KnownTurbine(name []byte) *Part {
+	defer func(was bool) { w.refusing = was }(w.refusing)
+	w.refusing = true
+	return w.Turbine(noPlace, name)
+}
+
 // Spellings returns each name and tag as the catalogue has it, and that of a heartbeat.
 func (w *Write) Spellings() [][]byte {
 	names := [][]byte{[]byte(Heartbeat)}

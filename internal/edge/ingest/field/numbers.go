@@ -43,10 +43,10 @@ func (w *Write) AddNumber(at *Numbers, number uint64) {
 	}
 }
 
-// Handover looks ever further back for a node's numbers, through the hour before the write's connection. It gives them to find, in order,
-// until that is sure which of them the connection follows on from. It returns nil for the place -1.
-func (w *Write) Handover(node string, find func(numbers []uint64) (place int, isSure bool)) *Handover {
-	note, connected := w.Declared(numbersOf(node)), w.sender.connected
+// Handover looks ever further back for a node's numbers, through the hour before a connection. It gives them to find, in order,
+// until that is sure which of them the connection follows on from. It returns nil for the place -1. The leg is the one that logged them.
+func (w *Write) Handover(node string, leg series.Leg, connected sample.Time, find func(numbers []uint64) (place int, isSure bool)) *Handover {
+	note := w.Declared(numbersOf(node))
 	if note == nil {
 		return nil
 	}
@@ -67,7 +67,7 @@ func (w *Write) Handover(node string, find func(numbers []uint64) (place int, is
 			return nil
 		default:
 			stood := named[place].Time
-			return &Handover{at: stood, unbind: func(s *lastvalue.Sensor, gateway uint32) *lastvalue.Notice { return s.HandOver(gateway, stood) }}
+			return &Handover{at: stood, isOfNoLeg: leg == 0, unbind: func(s *lastvalue.Sensor, gateway uint32) *lastvalue.Notice { return s.HandOver(gateway, stood) }}
 		}
 	}
 	return nil
@@ -77,6 +77,8 @@ func (w *Write) Handover(node string, find func(numbers []uint64) (place int, is
 type Handover struct {
 	at     sample.Time // When the logs are read.
 	unbind func(s *lastvalue.Sensor, gateway uint32) *lastvalue.Notice
+	// isOfNoLeg says that the last birth came while the gateway was no twin.
+	isOfNoLeg bool
 	// unbinds has each group's, by sensor.
 	unbinds map[sample.Group]map[int]series.Reading
 }
@@ -88,12 +90,28 @@ func (w *Write) Outlasted(born, stood, ended sample.Time) *Handover {
 	}}
 }
 
-// CarryOn voids the doubts that have been cast on a sensor's last birth, under each id that it has had since.
-func (w *Write) CarryOn(h *Handover, p *Part, name []byte, leg series.Leg) {
+// Lasted returns that of a connection which has vouched since some time, and still stands.
+func (w *Write) Lasted(born sample.Time) *Handover {
+	return &Handover{at: w.Arrived, unbind: func(s *lastvalue.Sensor, gateway uint32) *lastvalue.Notice {
+		return s.Lasted(gateway, born+1, w.Arrived)
+	}}
+}
+
+// GoOn is CarryOn with no next birth. The connection vouches from some time for the value that the sensor has, unless that was in doubt already.
+func (w *Write) GoOn(h *Handover, p *Part, name []byte, leg series.Leg, since sample.Time) {
+	resume := lastvalue.Notice{Kind: lastvalue.Resume, Time: since + 1, Leg: uint32(leg)}
+	resume.Gateway = p.gateway
+	for _, s := range w.CarryOn(h, p, name, leg) {
+		p.add(s, series.NoticeOf(resume))
+	}
+}
+
+// CarryOn voids the doubts that have been cast on a sensor's last birth, under each id that it has had since. It returns those, or nil.
+func (w *Write) CarryOn(h *Handover, p *Part, name []byte, leg series.Leg) []catalog.Sensor {
 	cat := w.index.cat
 	ids := slices.DeleteFunc(w.sensorsFor(nil, p, name, Reading{Time: h.at, Mode: Doubt}), func(s catalog.Sensor) bool { return !cat.Kinds[s.Kind].OnChange })
 	if len(ids) == 0 {
-		return
+		return nil
 	}
 	oldest := ids[min(1, len(ids)-1)] // A later one may not yet have had the birth.
 	g := sample.Group{Turbine: p.entry.ID, Kind: oldest.Kind}
@@ -105,18 +123,26 @@ func (w *Write) CarryOn(h *Handover, p *Part, name []byte, leg series.Leg) {
 		all := slices.Concat(p.index.cat.Models[p.entry.Model].Kinds, slices.Sorted(maps.Keys(w.goneKinds(p))))
 		kinds := slices.DeleteFunc(all, func(kind sample.KindID) bool { return !cat.Kinds[kind].OnChange })
 		entries := w.look(g.Turbine, sample.KindsOf(kinds...), sample.Span{From: h.at - 1, To: h.at + 1})
-		unbind := func(s *lastvalue.Sensor) *lastvalue.Notice { return h.unbind(s.OfLeg(uint32(leg)), p.gateway) }
+		unbind := func(s *lastvalue.Sensor) *lastvalue.Notice {
+			if h.isOfNoLeg && leg != 0 {
+				return h.unbind(s.OfNoLeg(), p.gateway)
+			}
+			return h.unbind(s.OfLeg(uint32(leg)), p.gateway)
+		}
 		for _, kind := range kinds {
 			shape := series.Shape{Kind: kind, Sensors: cat.Kinds[kind].Places(), OnChange: true}
 			h.unbinds[sample.Group{Turbine: g.Turbine, Kind: kind}] = series.Unbinds(entries, shape, unbind)
 		}
 	}
-	if notice, ok := h.unbinds[g][oldest.Index]; ok {
-		notice.Catalog = uint32(leg)
-		for _, s := range ids {
-			p.add(s, notice)
-		}
+	notice, ok := h.unbinds[g][oldest.Index]
+	if !ok {
+		return nil
 	}
+	notice.Catalog = uint32(leg)
+	for _, s := range ids {
+		p.add(s, notice)
+	}
+	return ids
 }
 
 // look reads the logs of the edges that answer in time.

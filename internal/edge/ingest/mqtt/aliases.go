@@ -1,6 +1,7 @@
 package mqtt
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
 
@@ -49,6 +50,7 @@ func (n *edgeNode) lastAliases(w *field.Write, name string, d *device) *device {
 	if _, isSought := last.tables[name]; !isSought {
 		last.tables[name], n.book.isDue = n.rostered(w, name), true
 	}
+	d.last = cmp.Or(last.tables[name], d.last)
 	return last.tables[name]
 }
 
@@ -86,6 +88,9 @@ func (n *edgeNode) awaitsInVain(now sample.Time) bool {
 // nameByLast gives a metric that has only an alias the name and type that it last had. It reports false for one that is not to be read.
 func (r *reader) nameByLast(m *metric) bool {
 	if len(m.name) > 0 || !m.hasAlias {
+		if entry := r.last.byName[string(m.name)]; entry != nil && r.trust == fixed && !m.selfContained() {
+			m.datatype = cmp.Or(entry.datatype, entry.implied)
+		}
 		return true
 	}
 	entry := r.last.byAlias[m.alias]
@@ -101,6 +106,6 @@ func (r *reader) nameByLast(m *metric) bool {
 	case entry.name == nil && m.valueField != 0: // Only a summary is left of its birth.
 		r.w.Malformed(r.place, fmt.Errorf("the alias %d was no sensor's in its device's last birth", m.alias))
 	}
-	m.name, m.datatype, m.isByLast = entry.name, entry.datatype, true
+	m.name, m.datatype, m.isByLast = entry.name, cmp.Or(entry.datatype, entry.implied), true
 	return entry.name != nil
 }

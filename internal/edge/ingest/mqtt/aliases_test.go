@@ -84,7 +84,7 @@ func TestInheritedCredentialsGuessNoAliasThatABirthSettles(t *testing.T) {
 				time.Sleep(c.wait)
 				b.node("NBIRTH", 0, appendMetric(nil, "power", 1, nowMillis(), 3))
 				time.Sleep(time.Second)
-				b.node("NDATA", 1, appendMetric(nil, "", 1, nowMillis(), 4))
+				b.node("NDATA", 1, appendNumber(appendMetric(nil, "", 1, nowMillis(), 4), payloadTimestamp, nowMillis()))
 				if got := b.farm.Marked(power); got != c.want {
 					t.Errorf("the samples are %q, want %q", got, c.want)
 				}
@@ -101,8 +101,8 @@ func TestNumbersOutOfTurnLoseNoDataAndMarkOnlyGuesses(t *testing.T) {
 	}{
 		{[]int64{1, 2}, "50, 1?, 2?, 0, 1"},
 		{[]int64{52, 53}, "50, 52?, 53?, 0, 1"},
-		{[]int64{52, 51, 53}, "50, 52?, 51, 53, 0, 1"},
-		{[]int64{51, 52, 51, 52, 53}, "50, 51, 52, 51?, 52?, 53?, 0, 1"}, // With new times, they are no resends.
+		{[]int64{52, 51, 53}, "50, 52 alias_unconfirmed, 51 alias_unconfirmed, 53 alias_unconfirmed, 0, 1 alias_unconfirmed"}, // Something reorders them.
+		{[]int64{51, 52, 51, 52, 53}, "50, 51, 52, 51?, 52?, 53?, 0, 1"},                                                      // With new times, they are no resends.
 	} {
 		for isInherited, mark := range map[bool]string{false: "", true: " alias_unconfirmed"} {
 			onBench(t, func(b *bench) {
@@ -143,4 +143,41 @@ func TestDataBeforeAnyBirthIsKeptOnMQTT5Too(t *testing.T) {
 			t.Error("it was refused")
 		}
 	})
+}
+
+// No timestamp can show that such data has overtaken a birth with other aliases.
+func TestDataByAliasWithNoTimestampIsMarkedBehindARelay(t *testing.T) {
+	for _, c := range []struct {
+		aliases          string
+		isOwn, isStamped bool
+		want             string
+	}{
+		{want: "1, 2 alias_unconfirmed, 3"},
+		{aliases: api.AliasesChanging, want: "1, 2 alias_unconfirmed, 3"},
+		{aliases: api.AliasesFixed, want: "1, 2, 3"},
+		{isOwn: true, want: "1, 2, 3"},
+		{isStamped: true, want: "1, 2, 3"},
+	} {
+		onBench(t, func(b *bench) {
+			b.farm.Record.Store(&field.Gateway{Aliases: c.aliases})
+			if b.codec.isBridge = !c.isOwn; c.isOwn {
+				b.connectAsNode()
+			}
+			for seq, name := range []string{"power", "", "power"} {
+				typ, metric := "NDATA", appendMetric(nil, name, 1, nowMillis(), float32(seq+1))
+				if c.isStamped {
+					metric = appendNumber(metric, payloadTimestamp, nowMillis())
+				}
+				if seq == 0 {
+					typ = "NBIRTH"
+				}
+				b.node(typ, int64(seq), metric)
+				time.Sleep(time.Second)
+			}
+			isAsked := strings.Contains(b.told(), "--aliases fixed")
+			if got := b.farm.Marked(power); got != c.want || isAsked != (c.aliases == "" && got != "1, 2, 3") {
+				t.Errorf("%+v: the samples are %q, and health says %s", c, got, b.told())
+			}
+		})
+	}
 }

@@ -44,6 +44,8 @@ type book struct {
 	isDue     bool
 	// lastWaiting is when the latest slip was logged that has waited, and through the latest mark's Through.
 	lastWaiting, through sample.Time
+	// lastLogged is when the latest slip of any sort was, and kinWatched when its clerk last looked for births under other keys.
+	lastLogged, kinWatched sample.Time
 	// isWhole says that it has all that was logged until looked, less inFlight. loaded is when that was last tried.
 	isWhole        bool
 	looked, loaded sample.Time
@@ -74,7 +76,7 @@ func (e *entry) waits(now sample.Time) bool { return e.Waits && !e.isRead && now
 func (b *book) enter(s slip, isOwn bool) {
 	id := s.id()
 	waits := s.Waits && b.early[id] == nil
-	if s.Waits {
+	if b.lastLogged = max(b.lastLogged, s.Logged); s.Waits {
 		b.lastWaiting = max(b.lastWaiting, s.Logged)
 	}
 	switch room := b.room(); {

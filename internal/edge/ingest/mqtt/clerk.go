@@ -112,11 +112,14 @@ func (n *edgeNode) look(ctx context.Context, since sample.Time) (isDone bool) {
 	n.followParked(d, isReadElsewhere)
 	isUnweighed := n.weighParked(d)
 	isUnweighed = n.weighLogged(d) || isUnweighed
+	n.watchKin(d)
 	n.settle(d)
 
 	n.mu.Lock()
 	b, now := &n.book, d.w.Arrived
 	n.carryOnLater(d.hand)
+	n.goOn(d.hand)
+	n.goOnAfterAbsence(d.hand)
 	if len(n.held) == 0 {
 		b.shelve(now)
 	}
@@ -192,10 +195,21 @@ func (n *edgeNode) newerBirth() *slip {
 
 // takeOffered returns those that the node is to follow now, in the order in which they were sent.
 func (n *edgeNode) takeOffered(now sample.Time) (next []entry) {
+	if len(n.book.offered) == 0 {
+		return nil
+	}
+	// If the clock has gone back since an earlier NBIRTH, what followed that one would seem to follow this.
+	former := sample.Forever
+	for _, e := range n.book.entries {
+		if e.Type == nodeBirth && e.Came < n.birth.Came && e.Stamp > n.birth.Stamp {
+			former = min(former, e.Stamp)
+		}
+	}
+	isOfFormer := func(e *entry) bool { return e.Came < n.birth.Came && e.Stamp >= former }
 	n.book.offered = slices.DeleteFunc(n.book.offered, func(e *entry) bool {
 		switch {
 		case !n.born || e.Type == nodeBirth:
-		case e.Type == nodeDeath && e.Came <= n.birth.Came, e.Type != nodeDeath && !e.isAfter(&n.birth):
+		case e.Type == nodeDeath && e.Came <= n.birth.Came, e.Type != nodeDeath && !e.isAfter(&n.birth), isOfFormer(e):
 		case e.Type != nodeDeath && e.Connected >= n.stood:
 			return now-e.Logged > keepSlips
 		default:

@@ -31,12 +31,16 @@ type device struct {
 	metrics *atomic.Int64 // The count of the connection that it came on.
 	// isInTail says that an NBIRTH has ended it, and its own next birth has yet to come.
 	isInTail bool
+	// last, unless nil, is what its last birth declared, which came on another connection. goesOn says that this one vouches for that.
+	last   *device
+	goesOn bool
 	rivalry
 }
 
 type declared struct {
 	name            []byte
 	alias, datatype uint64
+	implied         uint64 // Its type by its template's definition, if it has none of its own.
 	memo            field.Memo
 	// value is the last that was read, and valueAt its timestamp. History counts only if it is later than that.
 	value          float64
@@ -125,6 +129,7 @@ func (d *device) identify(m *metric, isConfirmed bool) bool {
 	default:
 		m.datatype = cmp.Or(m.datatype, entry.datatype)
 	}
+	m.datatype, m.isByAlias = cmp.Or(m.datatype, entry.implied), m.isByAlias || len(m.name) == 0
 	m.name, m.declared = entry.name, entry
 	return true
 }
@@ -160,6 +165,8 @@ type reading struct {
 	undeclared error // Unless nil, the reason for such a refusal.
 	isAgain    bool  // What needs no birth has been read before.
 	isAside    bool  // It has no number.
+	// isUnstamped says that only its number ties it to its birth, and it may have overtaken another.
+	isUnstamped bool
 	// mayPrecedeLoss says that a message may be missing between it and a later birth, so that its changes hold for no time.
 	mayPrecedeLoss bool
 	isInOrder      bool // Its arrival says nothing of where its changes belong.
@@ -228,7 +235,7 @@ func (r *reader) take(m *metric, unread error) {
 	case m.holdsOthers:
 		r.w.RefuseTag(r.place, r.part, m.name, m.time(), fmt.Errorf("%.80q is a data set, an array or bytes, which are not read: send each value as a metric, or in a template", m.name))
 	default:
-		r.d.add(r.hand, r.part, m, r.modeOf(m), m.isByLast && r.trust == guessed)
+		r.d.add(r.hand, r.part, m, r.modeOf(m), r.guessOf(m))
 		if r.mayPrecedeLoss && m.millis != 0 {
 			r.w.AddDoubt(r.place, r.part, m.name, field.Reading{Mode: field.LostAfter, Time: m.time()})
 		}
@@ -287,9 +294,20 @@ func (r *reader) takeMembers(m *metric) {
 	}
 	for _, entry := range r.d.byName {
 		if rest, isMember := bytes.CutPrefix(entry.name, m.name); isMember && bytes.HasPrefix(rest, []byte("/")) && entry.datatype != typeTemplate {
-			r.take(&metric{name: entry.name, millis: m.millis, historical: m.historical, null: true, isUnderAlias: true, isByLast: m.isByLast}, nil)
+			r.take(&metric{name: entry.name, millis: m.millis, historical: m.historical, null: true, isUnderAlias: true, isByLast: m.isByLast, isByAlias: m.isByAlias}, nil)
 		}
 	}
+}
+
+// guessOf returns what marks a metric whose alias may have stood for another, or nil.
+func (r *reader) guessOf(m *metric) func() series.Guess {
+	switch {
+	case m.isByLast && r.trust == guessed:
+		return r.w.GuessAlias
+	case r.isUnstamped && m.isByAlias:
+		return r.w.GuessUnstamped
+	}
+	return nil
 }
 
 func (r *reader) modeOf(m *metric) field.Mode {
@@ -316,13 +334,13 @@ func timeOf(millis uint64) sample.Time {
 	return sample.Time(min(millis, 9e12)) * sample.Millisecond
 }
 
-func (d *device) add(h hand, part *field.Part, m *metric, mode field.Mode, isGuessed bool) {
+func (d *device) add(h hand, part *field.Part, m *metric, mode field.Mode, guess func() series.Guess) {
 	r := field.Reading{Time: m.time(), Quality: m.quality, Mode: mode, Born: d.since, Leg: d.leg}
 	if m.null {
 		r.Quality = sample.Bad
 	}
-	if isGuessed {
-		h.w.GuessAlias(&r)
+	if guess != nil {
+		r.Guess = guess()
 	}
 	if m.valueField == 0 && !m.null {
 		h.w.AddText(h.place, part, m.name, r)
@@ -340,10 +358,27 @@ func (d *device) add(h hand, part *field.Part, m *metric, mode field.Mode, isGue
 	}
 }
 
+// all ranges over its metrics.
+func (d *device) all(yield func(*declared) bool) {
+	for _, m := range d.byName {
+		if !yield(m) {
+			return
+		}
+	}
+	if d.born || d.last == nil {
+		return
+	}
+	for name, m := range d.last.byName {
+		if d.byName[name] == nil && !yield(m) {
+			return
+		}
+	}
+}
+
 // eachSensor visits the names that may be sensors'.
 func (d *device) eachSensor(h hand, visit func(part *field.Part, name []byte)) {
 	var part *field.Part
-	for _, m := range d.byName {
+	for m := range d.all {
 		if m.isHousekeeping {
 			continue
 		}

@@ -32,8 +32,9 @@
 //     up within 3 s of that with no gap in seq, the report-on-change values count as known
 //     throughout.
 //   - Behind a bridge at QoS 1, values are also known through its move, or its edge's absence, if a
-//     node's seq goes on with no gap until its rebirth, with the same bdSeq. For a node that sends
-//     nothing meanwhile, nothing shows that.
+//     node's seq goes on with no gap until its rebirth, with the same bdSeq, or the move begins
+//     with a resent birth. With no rebirth, the seq alone will do, if its data has timestamps and can
+//     be read. For a node that sends nothing meanwhile, nothing shows that.
 //
 // # Wills
 //

@@ -116,7 +116,11 @@ func (n *edgeNode) doubtGaps(h hand, patience sample.Time) {
 		}
 		g.isDoubted = true
 		for _, d := range n.devices {
-			if d.from < g.last {
+			switch {
+			case d.from >= g.last:
+			case d.goesOn:
+				n.mark(h, g, d, cmp.Or(g.sent, g.before), g.history)
+			default:
 				n.mark(h, g, d, g.sent, g.history)
 			}
 		}

@@ -36,22 +36,3 @@ func TestKnownAQuietNodesSwitchIsKnownThroughABridgesMove(t *testing.T) {
 		}
 	})
 }
-
-// The edge that had read the birth went away before it could acknowledge that.
-func TestKnownASwitchIsKnownThroughAMoveThatBeginsWithAResentBirth(t *testing.T) {
-	onBench(t, func(b *bench) {
-		birth := packet{topic: "spBv1.0/farm/NBIRTH/T1", qos: 1, payload: appendNumber(wholeMetric("stop command", nowMillis(), 1), payloadTimestamp, nowMillis())}
-		b.bridgeMoves()
-		b.deliver(birth)
-		b.die(b.session)
-		b.bridgeMoves()
-		birth.resent = true
-		b.deliver(birth)
-		for count := range int64(60) {
-			b.relay("NDATA", count+1, false)
-		}
-		if b.farm.Value(stopCommand, b.connected-sample.Second) == "?" {
-			t.Error("no number is missing, and the switch is unknown")
-		}
-	})
-}

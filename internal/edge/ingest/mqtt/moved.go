@@ -15,9 +15,10 @@ import (
 
 // resumption is the messages that have come before a node's first birth on a connection, with none lost.
 type resumption struct {
-	first  uint8
-	hash   uint32
-	resent bool // The first may have come before: it says so, or its timestamp tells it from any other.
+	first     uint8
+	hash      uint32
+	resent    bool // The first may have come before: it says so, or its timestamp tells it from any other.
+	connected sample.Time
 }
 
 // birthPatience is how long after its node a device may be born, and not have been away.
@@ -32,6 +33,12 @@ type moves struct {
 	resumed  *resumption
 	handover *field.Handover
 	numbers  *field.Numbers
+	// session has the sessionBits of its last connection's numbers, until it has a birth.
+	session uint64
+	goingOn goingOn
+	// lately has the last numbers from before the connection that was made at readFor.
+	lately  []uint64
+	readFor sample.Time
 	// broken has the devices whose next birth can't vouch for the time since their last.
 	broken map[string]bool
 	// dropped, unless zero, is when this edge first saw that the farm had dropped it since its birth. outlasted has, by device, what follows from that when it is reborn.
@@ -51,13 +58,18 @@ type carry struct {
 
 // A message's number has its seq, above that its bdSeq, and above those a hash of its payload.
 const (
-	seqBits    = 1<<32 - 1
-	numberBits = 1<<53 - 1
+	seqBits     = 1<<32 - 1
+	sessionBits = seqBits &^ 0xFF
+	numberBits  = 1<<53 - 1
 )
 
 // number is what is logged of a message.
 func (n *edgeNode) number(seq uint8, hash uint32) uint64 {
-	return (uint64(hash)<<32 | n.bdSeq<<8&seqBits | uint64(seq)) & numberBits
+	session := n.session
+	if n.born {
+		session = n.bdSeq << 8 & sessionBits
+	}
+	return (uint64(hash)<<32 | session | uint64(seq)) & numberBits
 }
 
 func (n *edgeNode) logNumber(h hand, m *incoming) {
@@ -67,22 +79,64 @@ func (n *edgeNode) logNumber(h hand, m *incoming) {
 }
 
 // handOver is for a node that has just been born. It returns nil unless its data has followed on from its last connection's.
-// That may have been read further, by an edge that was frozen or cut off, but the bridge has then sent the rest again.
 func (n *edgeNode) handOver(w *field.Write) *field.Handover {
 	from := n.resumed
 	if n.resumed = nil; from == nil {
 		n.broken = nil
 		return nil
 	}
-	return w.Handover(n.own(), func(numbers []uint64) (place int, isSure bool) {
+	return n.follows(w, from, 0)
+}
+
+// follows returns nil unless some messages go on from the last connection's, but for some bits of their numbers.
+// That may have been read further, by an edge that was frozen or cut off, but the bridge has then sent the rest again.
+func (n *edgeNode) follows(w *field.Write, from *resumption, unknownBits uint64) *field.Handover {
+	return n.search(w, from.connected, func(numbers []uint64) (place int, isSure bool) {
 		place = len(numbers) - 1
 		for i, number := range numbers {
-			if from.resent && number == n.number(from.first, from.hash) {
+			if from.resent && (number^n.number(from.first, from.hash))&^unknownBits == 0 {
 				place = i - 1
 			}
 		}
-		if place >= 0 && numbers[place]&seqBits != n.number(from.first-1, 0) {
-			return -1, true
+		if place < 0 || (numbers[place]^n.number(from.first-1, 0))&seqBits&^unknownBits != 0 {
+			return -1, place >= 0
+		}
+		n.session = numbers[place] & sessionBits
+		return place, true
+	})
+}
+
+// search is field's Handover. A twin's client that has logged no numbers goes by those from before it was one.
+func (n *edgeNode) search(w *field.Write, connected sample.Time, find func([]uint64) (place int, isSure bool)) *field.Handover {
+	var isFound bool
+	own := w.Handover(n.own(), n.leg(w), connected, func(numbers []uint64) (int, bool) {
+		isFound = isFound || len(numbers) > 0
+		return find(numbers)
+	})
+	if isFound || n.Client == "" {
+		return own
+	}
+	return w.Handover(n.name(), 0, connected, find)
+}
+
+// resentFrom returns nil unless a birth has come before, on the bridge's last connection. All that followed it there comes again too.
+func (n *edgeNode) resentFrom(h hand, m *incoming) *field.Handover {
+	if !h.isRelayed || !h.isResent && !m.IsStamped {
+		return nil
+	}
+	isIts := func(number uint64) bool { return (number^n.number(m.Seq, m.Hash))&^sessionBits == 0 }
+	if n.readFor != h.connected {
+		n.readFor, n.lately = h.connected, nil
+		n.search(h.w, h.connected, func(numbers []uint64) (int, bool) {
+			n.lately = numbers
+			return -1, len(numbers) > 0
+		})
+	}
+	if !slices.ContainsFunc(n.lately, isIts) {
+		return nil
+	}
+	return n.search(h.w, h.connected, func(numbers []uint64) (place int, isSure bool) {
+		for place = len(numbers) - 1; place >= 0 && !isIts(numbers[place]); place-- {
 		}
 		return place, place >= 0
 	})
@@ -134,7 +188,7 @@ func (n *edgeNode) outlast(h hand, m *incoming) {
 }
 
 // carryOn takes a device that has just been born.
-func (n *edgeNode) carryOn(h hand, m *incoming, d *device, part *field.Part) {
+func (n *edgeNode) carryOn(h hand, m *incoming, d *device) {
 	c := carry{m.Device, d, m.Came, n.outlasted[m.Device]}
 	if delete(n.outlasted, m.Device); h.w.Arrived-n.reborn > birthPatience { // The device was away at its node's birth.
 		c.handover = nil
@@ -145,9 +199,17 @@ func (n *edgeNode) carryOn(h hand, m *incoming, d *device, part *field.Part) {
 	if c.handover != nil && !n.broken[m.Device] && !n.tryCarry(h, c) {
 		n.later = append(n.later, c)
 	}
-	if n.numbers != nil || !h.isRelayed || !n.born {
-		return
+	if from := n.resentFrom(h, m); from != nil {
+		d.carry(h, from)
 	}
+	if n.numbers == nil && h.isRelayed && n.born {
+		n.findNumbers(h, d)
+	}
+}
+
+// findNumbers has them logged beside a device's first report-on-change sensor, if it has any.
+func (n *edgeNode) findNumbers(h hand, d *device) {
+	part := h.w.KnownTurbine(d.turbine)
 	for _, name := range slices.Sorted(maps.Keys(d.byName)) {
 		if n.numbers = h.w.NumbersBeside(part, []byte(name), n.own()); n.numbers != nil {
 			return
@@ -157,22 +219,31 @@ func (n *edgeNode) carryOn(h hand, m *incoming, d *device, part *field.Part) {
 
 // tryCarry reports false if some of the device's data from before its birth has yet to be read.
 func (n *edgeNode) tryCarry(h hand, c carry) bool {
-	if n.book.shelf.has(c.name) {
-		return false
+	isRead, isRefused := n.parkedOf(c.name, c.born)
+	if isRead && !isRefused {
+		c.device.carry(h, c.handover)
 	}
-	isRefused := false
+	return isRead
+}
+
+func (d *device) carry(h hand, from *field.Handover) {
+	d.eachSensor(h, func(part *field.Part, name []byte) { h.w.CarryOn(from, part, name, d.leg) })
+}
+
+// parkedOf reports whether all of a device's data that came before some time has been read, and whether any was refused.
+func (n *edgeNode) parkedOf(name string, before sample.Time) (isRead, isRefused bool) {
+	if n.book.shelf.has(name) {
+		return false, false
+	}
 	for _, e := range n.book.entries {
-		if e.Waits && e.Device == c.name && e.Came < c.born {
+		if e.Waits && e.Device == name && e.Came < before {
 			if !e.isRead {
-				return false
+				return false, false
 			}
 			isRefused = isRefused || e.isRefused
 		}
 	}
-	if !isRefused {
-		c.device.eachSensor(h, func(part *field.Part, name []byte) { h.w.CarryOn(c.handover, part, name, c.device.leg) })
-	}
-	return true
+	return true, isRefused
 }
 
 func (n *edgeNode) carryOnLater(h hand) {

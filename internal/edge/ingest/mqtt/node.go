@@ -20,15 +20,16 @@ type edgeNode struct {
 	users int // Under the lock of all.
 	bell  bell
 
-	mu       sync.Mutex
-	links    []*link
-	devices  map[string]*device // "" is the node itself.
-	version  int                // Of the catalogue by which those have their turbines.
-	standing sample.Time        // This edge's, when it was last looked at.
-	born     bool
-	birth    slip
-	bdSeq    uint64 // Of its birth.
-	isDead   bool
+	mu          sync.Mutex
+	links       []*link
+	devices     map[string]*device // "" is the node itself.
+	version     int                // Of the catalogue by which those have their turbines.
+	standing    sample.Time        // This edge's, when it was last looked at.
+	born        bool
+	birth       slip
+	bdSeq       uint64      // Of its birth.
+	definitions definitions // Of its last NBIRTH here.
+	isDead      bool
 	// isElsewhere says that another edge follows it. isDisorderly says that its messages have come out of order, or on several connections.
 	isElsewhere, isDisorderly bool
 	yielded                   sample.Time // When it was last left to another edge.
@@ -44,6 +45,8 @@ type edgeNode struct {
 	marks     int   // Of its gaps.
 	needed    bool  // A new birth is.
 	asked     sample.Time
+	// doubted is when an NBIRTH was set aside as an older one than the last, or zero. Its clock may only have gone back.
+	doubted sample.Time
 	// heard is when its newest message arrived. sent is the newest source time in that, and history the newest historical one, or zero.
 	heard, sent, history sample.Time
 	// skipped says that a message could not be read since its birth, so that its history is not whole.
@@ -96,7 +99,9 @@ func (n *edgeNode) take(h hand, l *link, m *incoming) {
 	case m.Type == nodeBirth && l.counts && n.born && m.Hash == n.birth.Hash && (m.IsStamped || h.isResent):
 		m.slip, m.number = n.birth, n.order.first // Its first copy may not have been kept.
 		n.readBirth(h, m)
-	case m.Type == nodeBirth && l.counts && n.born && m.isOvertakenBy(&n.birth):
+	case m.Type == nodeBirth && n.doubted != 0 && n.asked > n.doubted: // It answers for the last, which was no late one either.
+		n.beBorn(h, l, m)
+	case m.Type == nodeBirth && l.counts && n.born && m.isOvertakenBy(&n.birth) && n.order.stamp >= n.birth.Stamp:
 		n.setAside(h, m, m.Stamp > n.order.wholeUntil)
 	case !n.born && n.book.isOvertaken(&m.slip):
 		n.setAside(h, m, true)
@@ -135,7 +140,8 @@ func (n *edgeNode) beBorn(h hand, l *link, m *incoming) {
 		n.order.former, n.order.wholeUntil = former, wholeUntil
 	}
 	n.born, n.birth, n.bdSeq, n.needed, n.skipped, n.isElsewhere, l.counts = true, m.slip, m.BdSeq, false, false, false, true
-	n.handover, n.numbers = n.handOver(h.w), nil
+	n.handover, n.numbers, n.doubted = n.handOver(h.w), nil, 0
+	n.definitions = definitionsIn(&m.message)
 	n.noteNewest(h, m)
 	n.readBirth(h, m)
 	n.logNumber(h, m)
@@ -152,7 +158,7 @@ func (n *edgeNode) follow(h hand, m *incoming) {
 		return
 	}
 	if isFirst && h.isRelayed {
-		n.resumed = &resumption{m.Seq, m.Hash, h.isResent || m.IsStamped}
+		n.resumed = &resumption{m.Seq, m.Hash, h.isResent || m.IsStamped, h.connected}
 	}
 	switch n.needed = n.needed || !n.born; turn {
 	case afterGap:
@@ -252,16 +258,18 @@ func (n *edgeNode) readBirth(h hand, m *incoming) {
 		n.noteBreak(m.Device)
 		h.w.Malformed(h.place, err)
 	}
+	d.imply(n.definitions.imply(&m.message))
 	n.weighBirth(h, m, d)
 	got := n.read(h, m, d, reading{isConfirmed: true, isBirth: true})
 	n.judgeTail(h, m.Device, d)
 	n.doubtMisread(h, m.Device)
 	_, d.refused = h.w.ProblemAt(h.place)
 	if isWhole := d.unparkOld(h, n.source(m.Device)); got.part != nil && isWhole {
-		n.carryOn(h, m, d, got.part)
+		n.carryOn(h, m, d)
 	}
 	h.w.Declare(n.source(m.Device), d.summary(h.w, got.part, n.bdSeq))
 	h.w.Declare(n.rosterName(m.Device), d.roster())
+	n.listDevice(h.w, m.Device)
 	n.noteRead(h, m)
 }
 
@@ -273,10 +281,11 @@ func (n *edgeNode) readData(h hand, m *incoming) {
 	isWhole, isContested := n.isWholeUpTo(m), d.isContested(m)
 	how := reading{isConfirmed: d.born && isWhole && !isContested, isAgain: m.isParked}
 	how.mayWait = !how.isConfirmed && (!h.tellsRefusals || !n.born || !isWhole || isContested)
+	how.isUnstamped = how.isConfirmed && !m.IsStamped && n.isBehindRelay(h) && !h.w.HasFixedAliases()
 	got := n.read(h, m, d, how)
 	if how.isConfirmed {
 		n.noteUse(h, d, m, &got)
-	} else if isContested && got.waits { // If it is of this birth, it may have any change.
+	} else if (isContested || d.goesOn && isWhole) && got.waits { // If it is of this birth, it may have any change.
 		d.doubt(h, field.Lost, max(h.w.Arrived, d.since+birthsApart))
 	}
 	n.needed = n.needed || isWhole && (got.waits || got.isUndeclared)
@@ -296,6 +305,9 @@ func (n *edgeNode) readData(h hand, m *incoming) {
 func (n *edgeNode) setAside(h hand, m *incoming, mayPrecedeLoss bool) {
 	if m.isParked {
 		return
+	}
+	if m.Type == nodeBirth {
+		n.doubted = h.w.Arrived
 	}
 	if d := n.device(h, m); d != nil && m.Type != deviceDeath {
 		m.isLate = true
@@ -387,7 +399,7 @@ func (n *edgeNode) yield(h hand, birth *slip) {
 		n.endTail(h)
 	}
 	for name, d := range n.devices {
-		if d.born { // That edge's word for a DBIRTH that came here comes before this doubt, and voids it.
+		if d.born || d.goesOn { // That edge's word for a DBIRTH that came here comes before this doubt, and voids it.
 			d.doubt(h, field.Doubt, max(cmp.Or(birth, new(slip)).Came, d.since+2*birthsApart))
 			if birth != nil && birth.Connected >= n.stood { // It has moved there, and was last heard here before that.
 				d.doubt(h, field.Doubt, max(n.stood, d.since))

@@ -49,7 +49,7 @@ func (d *device) unparkOld(h hand, source string) (hadNone bool) {
 			d.add(into, part, &metric{
 				name: of.name, datatype: of.datatype, declared: of, millis: uint64(s.Time / sample.Millisecond),
 				bits: s.Bits, valueField: protowire.Number(uint8(s.Form)), null: s.Form&isNull != 0, quality: s.Quality,
-			}, field.Live, false)
+			}, field.Live, nil)
 		}
 	})
 	if newest != 0 {

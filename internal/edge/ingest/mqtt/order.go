@@ -36,6 +36,7 @@ const (
 type order struct {
 	first, newest int64
 	stamp         sample.Time // That of the newest.
+	began         sample.Time // When the first came.
 	run           int         // How many have come in turn.
 	former        int64       // The last before the birth, or zero.
 	// wholeUntil is the timestamp of that one, or zero if any before it was missing.
@@ -52,7 +53,7 @@ type order struct {
 
 // beginAt returns the order that follows a birth.
 func beginAt(birth *incoming) order {
-	next := order{first: 256 + int64(birth.Seq), run: halfRound, hashes: new([remembered]uint32)}
+	next := order{first: 256 + int64(birth.Seq), began: birth.Came, run: halfRound, hashes: new([remembered]uint32)}
 	next.advance(birth, next.first)
 	return next
 }

@@ -250,6 +250,7 @@ type metric struct {
 	parent       *declared
 	isUnderAlias bool
 	isByLast     bool // Its name is from a birth that may not have been the last.
+	isByAlias    bool // It came with no name, or its template did.
 }
 
 // lastProperties remembers a set, since a message's metrics nearly all have the same.
@@ -403,6 +404,8 @@ func (m *metric) value() (float64, error) {
 		return float64(int32(m.bits)), nil
 	case m.datatype == typeInt64:
 		return field.Exact(int64(m.bits))
+	case m.datatype == 0 && mayBeNegative(m.bits):
+		return 0, errNoType
 	}
 	return field.Exact(m.bits)
 }

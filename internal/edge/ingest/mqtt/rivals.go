@@ -192,6 +192,11 @@ func (n *edgeNode) isOwn(h hand) bool {
 	return len(h.links) == 1 && !n.isDisorderly && slices.Contains(h.filters, n.commandTopic())
 }
 
+// isBehindRelay reports whether something shows that the message in hand has come through one.
+func (n *edgeNode) isBehindRelay(h hand) bool {
+	return !n.isOwn(h) && (h.isBridged || h.will != "" || len(h.links) > 1 || n.isDisorderly)
+}
+
 // keepEarlier takes a device that has ended.
 func (n *edgeNode) keepEarlier(h hand, name string, d *device) {
 	if !d.born {

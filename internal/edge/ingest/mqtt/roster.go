@@ -17,7 +17,8 @@ type listed struct {
 	Name            []byte
 	Alias, Datatype uint64
 	// Among is where its alias counts: nowhere, in the device, or from inTemplate on in the template with that place in the roster.
-	Among int
+	Among   int
+	Implied uint64
 }
 
 const inDevice, inTemplate = 1, 2
@@ -38,7 +39,7 @@ func (d *device) roster() []byte {
 	list := make([]listed, len(names))
 	for i, name := range names {
 		m := d.byName[name]
-		list[i] = listed{Name: m.name, Alias: m.alias, Datatype: m.datatype, Among: among[m]}
+		list[i] = listed{Name: m.name, Alias: m.alias, Datatype: m.datatype, Among: among[m], Implied: m.implied}
 	}
 	return records.Pack(list)
 }
@@ -51,7 +52,7 @@ func (n *edgeNode) rostered(w *field.Write, name string) *device {
 	}
 	d := n.blank(w, name)
 	for _, l := range list {
-		d.byName[string(l.Name)] = &declared{name: l.Name, alias: l.Alias, datatype: l.Datatype, isHousekeeping: isHousekeeping(l.Name)}
+		d.byName[string(l.Name)] = &declared{name: l.Name, alias: l.Alias, datatype: l.Datatype, implied: l.Implied, isHousekeeping: isHousekeeping(l.Name)}
 	}
 	for _, l := range list {
 		switch m := d.byName[string(l.Name)]; {

@@ -42,7 +42,11 @@ type settlement struct {
 	slips   []entry // As sent.
 	births  map[string][]*parkedBirth
 	byStamp map[string][]*parkedBirth // Those that have one.
-	isWhole bool                      // No edge that is away can have more.
+	kin     map[string][]*parkedBirth
+	isWhole bool // No edge that is away can have more.
+	isLeft  bool // No more messages seem to come under its key.
+	// isOthers says that they come to another edge. Only that one can tell that a device's last values still hold.
+	isOthers bool
 	// gaps counts, for each slip, the places before it where a message may be missing.
 	gaps     []int
 	payloads *payloads
@@ -58,12 +62,14 @@ type settlement struct {
 // run is one device's data between two births.
 type run struct {
 	*device      // Nil if it has to wait.
+	name         string
 	before, next *parkedBirth
 	// rivals are the births that it may lie between by timestamps alone. They differ from those if a clock has stepped, or something has come very late.
 	rivals   []*parkedBirth
 	isByLast bool        // Only trust ties it to the one before.
 	newest   sample.Time // Of its samples so far, or zero.
 	gaps     int         // Before the slip that had those.
+	came     sample.Time // That slip's.
 }
 
 // settle reads the data that births and deaths have made readable.
@@ -71,7 +77,8 @@ func (n *edgeNode) settle(d *desk) {
 	s := &settlement{desk: d, byStamp: map[string][]*parkedBirth{}, runs: map[string]*run{}, done: map[uint64]bool{}}
 	n.mu.Lock()
 	last := n.book.last
-	s.trust = n.trust(d.w)
+	s.trust, s.isLeft = n.trust(d.w), d.w.Arrived-n.book.lastLogged > inFlight
+	s.isOthers = n.stood == 0 && !s.isLeft
 	if b := &n.book; b.isDue && (b.lastEvent != 0 || s.trust != untrusted) {
 		for _, e := range b.entries {
 			s.slips = append(s.slips, *e)
@@ -85,6 +92,7 @@ func (n *edgeNode) settle(d *desk) {
 	}
 	sortAsSent(s.slips)
 	s.readBirths()
+	s.readKin()
 	s.countGaps()
 	s.payloads, d.w.Paced = newPayloads(n.key, s.slips), true
 	for i := range s.slips {
@@ -94,9 +102,15 @@ func (n *edgeNode) settle(d *desk) {
 			s.isCut = s.isCut || e.Waits && !e.isRead
 		}
 	}
-	for _, r := range s.runs {
-		s.end(r)
+	n.mu.Lock()
+	for name, r := range s.runs {
+		if own := n.devices[name]; own != nil && s.leadsOn(r) {
+			own.last = r.device
+		} else {
+			s.end(r)
+		}
 	}
+	n.mu.Unlock()
 	d.commit()
 
 	n.mu.Lock()
@@ -117,11 +131,16 @@ func (n *edgeNode) settle(d *desk) {
 
 // parkedBirths returns each device's that the logs have, as they came.
 func (d *desk) parkedBirths() (births map[string][]*parkedBirth, isWhole bool) {
-	found, isWhole := d.w.Parked(d.ctx, d.n.key, log.ParkedBirths, sample.Span{To: sample.Forever})
-	births = map[string][]*parkedBirth{}
-	for _, record := range found {
-		b := unmarshal[parkedBirth](record)
-		births[b.Slip.Device] = append(births[b.Slip.Device], &b)
+	return d.birthsUnder(sample.Span{To: sample.Forever}, d.n.key)
+}
+
+func (d *desk) birthsUnder(logged sample.Span, keys ...uint64) (births map[string][]*parkedBirth, isWhole bool) {
+	births, isWhole = map[string][]*parkedBirth{}, true
+	for _, key := range keys {
+		isWhole = d.w.EachParked(d.ctx, key, log.ParkedBirths, logged, func(_ *log.Entry, record []byte) {
+			b := unmarshal[parkedBirth](record)
+			births[b.Slip.Device] = append(births[b.Slip.Device], &b)
+		}) && isWhole
 	}
 	for device, list := range births {
 		slices.SortFunc(list, func(a, b *parkedBirth) int { return cmp.Compare(a.Slip.Came, b.Slip.Came) })
@@ -192,7 +211,7 @@ func (s *settlement) take(i int) {
 	if got.isBroken && e.Stamp != 0 { // The gap for which it waited may have been filled since.
 		r.doubt(s.hand, field.LostAfter, e.Stamp-sample.Millisecond)
 	}
-	if r.newest, r.gaps = max(r.newest, got.sent), s.gaps[i]; got.waits || got.isBroken {
+	if r.newest, r.gaps, r.came = max(r.newest, got.sent), s.gaps[i], e.Came; got.waits || got.isBroken {
 		r.gaps = -1
 	}
 	if !got.waits {
@@ -210,13 +229,17 @@ func (s *settlement) runOf(i int) *run {
 	for at > 0 && !e.isAfter(&births[at-1].Slip) {
 		at--
 	}
-	r := &run{rivals: s.rivalsOf(e)}
+	if at == 0 {
+		at = placeAfterStep(e, births)
+	}
+	r := &run{name: e.Device, rivals: s.rivalsOf(e)}
 	if at > 0 {
 		r.before = births[at-1]
 	}
 	if at < len(births) {
 		r.next = births[at]
 	}
+	s.kinAround(e, r)
 	last := s.runs[e.Device]
 	if last != nil && last.before == r.before && last.next == r.next && slices.Equal(last.rivals, r.rivals) {
 		if last.device == nil || r.next != nil || last.isByLast || s.hasDied(i, r.before) {
@@ -231,6 +254,8 @@ func (s *settlement) runOf(i int) *run {
 		r.device = s.between(r.before, r.next)
 	case s.hasDied(i, r.before):
 		r.device = s.lastBorn(e.Device, r.before)
+	case s.trust != untrusted && s.isOthers:
+		s.isCut = true
 	case s.trust != untrusted:
 		r.device, r.isByLast = s.lastBorn(e.Device, r.before), true
 	}
@@ -240,6 +265,27 @@ func (s *settlement) runOf(i int) *run {
 		}
 	}
 	return r
+}
+
+// placeAfterStep is for a slip whose timestamp is before all of its device's births. If the first is the first ever, it can't be read so.
+// If it came well after that, the clock may have gone back. Unless the next birth shows otherwise, this counts the births that came before it.
+func placeAfterStep(e *entry, births []*parkedBirth) int {
+	at := sort.Search(len(births), func(i int) bool { return births[i].Slip.Came > e.Came })
+	if at == 0 || births[0].Before != nil || births[0].Digest != 0 {
+		return 0
+	}
+	last := births[at-1]
+	back := last.Slip.Stamp - e.Stamp
+	if back+e.Came-last.Slip.Came <= reorderPatience {
+		return 0
+	}
+	if at < len(births) {
+		lag := func(b *parkedBirth) sample.Time { return b.Slip.Came - b.Slip.Stamp }
+		if next := births[at]; next.isCopyOf(last) || lag(next)-lag(last) < max(back, reorderPatience) {
+			return 0
+		}
+	}
+	return at
 }
 
 // rivalsOf counts each birth that has the slip's own timestamp, or that of the one before.
@@ -268,6 +314,20 @@ func (d *device) keepSharedWith(other *device) {
 			m.members = nil
 		}
 	}
+}
+
+// leadsOn reports whether a run with no next birth is followed, with no gap, by the messages that the node is being given here.
+// Call it under the node's lock.
+func (s *settlement) leadsOn(r *run) bool {
+	o, newest := &s.n.order, len(s.slips)-1
+	isLater := func(g *gap) bool { return g.next.Came > r.came }
+	return r.isByLast && !s.n.born && o.newest != 0 && o.lost == 0 && !slices.ContainsFunc(o.gaps, isLater) &&
+		r.gaps == s.gaps[newest] && s.slips[newest].isOwn && s.slips[newest].Came >= o.began && !s.hasEnded(r)
+}
+
+// hasEnded reports whether anything has died or been born since a run's last slip.
+func (s *settlement) hasEnded(r *run) bool {
+	return slices.ContainsFunc(s.events(0), func(e *entry) bool { return e.Came > r.came && (e.Device == "" || e.Device == r.name) })
 }
 
 // end doubts a run's last values, unless no message is missing from there to its birth.
@@ -329,6 +389,7 @@ func (d *desk) born(b *parkedBirth) *device {
 	born := d.n.blank(d.w, b.Slip.Device)
 	m, _ := parseMessage(b.Payload) // It has been parsed before.
 	_ = born.declareAll(&m)         // Its refusals have been told.
+	born.imply(b.Implied)
 	return born
 }
 
@@ -344,7 +405,7 @@ func (s *settlement) between(before, next *parkedBirth) *device {
 	agrees := func(alias uint64, m *declared) bool {
 		isNoted := noted[alias].Meaning == m.meaning()
 		if was == nil {
-			return isSame || isNoted
+			return isSame || isNoted || noted == nil && s.trust == fixed
 		}
 		// An edge that is away may have a birth in between, of which only the ledger tells.
 		return was.byAlias[alias] != nil && was.byAlias[alias].meaning() == m.meaning() && (s.isWhole || noted == nil || isNoted)

@@ -61,6 +61,8 @@ type parkedBirth struct {
 	Digest uint64 `cbor:"5,keyasint,omitempty"`
 	// IsRelayed says that data may have overtaken it, so that the logs have to be searched for that (orphaned.go).
 	IsRelayed bool `cbor:"6,keyasint,omitempty"`
+	// Implied has the types that it leaves to its node's templates, by name.
+	Implied map[string]uint64 `cbor:"7,keyasint,omitempty"`
 }
 
 // unmarshal reads what an edge wrote and the log has checked.
@@ -116,8 +118,8 @@ func (n *edgeNode) park(h hand, m *incoming) {
 		w.Park(n.key, log.ParkedPayloads, records.Marshal(parkedPayload{ID: m.id(), Payload: m.payload}))
 	}
 	isRelayed := m.isBirth() && m.IsStamped && !n.isOwn(h)
-	if source := n.source(m.Device); m.isBirth() {
-		w.Park(n.key, log.ParkedBirths, records.Marshal(parkedBirth{m.slip, m.payload, n.bdSeq, w.Declared(source), w.DeclaredDigest(source), isRelayed}))
+	if m.isBirth() {
+		n.parkBirth(w, m, isRelayed)
 	}
 	b.enter(m.slip, true)
 	if b.lastWrite != w {

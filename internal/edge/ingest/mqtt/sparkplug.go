@@ -18,6 +18,8 @@ import (
 //	order.go      the message's place among the node's numbers, and gap.go the doubt about those that are missing
 //	device.go     names, aliases and values
 //	rivals.go     births with other aliases that a message may as well be of, and tail.go what may be lost just before an NBIRTH
+//	moved.go      values that stay known through a bridge's move, and unborn.go the same with no birth after it
+//	summary.go    what the ledger has of a birth, with roster.go, and kin.go the births of a twin's other clients
 //	memory.go     the bounds on what waits in memory
 //	slip.go       what is parked in the logs of a message that can't be read yet
 //	book.go       finding that again, on any edge, and settle.go reading it by the births on either side
@@ -205,6 +207,8 @@ func (sp *sparkplug) finish(w *field.Write) {
 		}
 		if n.doubtGaps(hand{sp, w, noPacket}, n.patience()); n.isDead {
 			sp.unlink(l)
+		} else if n.hasOutlasted() {
+			n.wake(sample.Forever)
 		}
 	})
 }

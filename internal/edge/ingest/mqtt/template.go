@@ -10,7 +10,7 @@ import (
 // A template's member is a metric with the name TEMPLATE/MEMBER. It has its template's time, unless it has its own.
 
 // Field numbers in a Template.
-const templateMetric, templateIsDefinition = 2, 5
+const templateMetric, templateRef, templateIsDefinition = 2, 4, 5
 
 // isDefinition reports whether a metric declares a type of template. Its values are defaults, and no sensor's.
 func (m *metric) isDefinition() (is bool) {
@@ -36,6 +36,7 @@ func (m *metric) eachMember(visit func(*metric, error)) {
 			member.name = slices.Concat(m.name, []byte("/"), member.name)
 		}
 		member.parent, member.isUnderAlias, member.isByLast = m.declared, m.isUnderAlias || m.hasAlias, m.isByLast
+		member.isByAlias = m.isByAlias
 		member.millis, member.historical, member.quality = cmp.Or(member.millis, m.millis), member.historical || m.historical, cmp.Or(member.quality, m.quality)
 		visit(&member, err)
 	})

@@ -1,0 +1,121 @@
+package mqtt
+
+import (
+	"maps"
+	"slices"
+	"strings"
+
+	"github.com/windsnap/windsnap/internal/edge/ingest/field"
+	"github.com/windsnap/windsnap/internal/sample"
+)
+
+// A node that can't be asked may never have the birth that moved.go waits for. If its numbers have gone on, and its data can be read
+// without one, its clerk voids the doubts all the same. The connection then vouches for the values, as it would have with a birth.
+
+// mostListed bounds the devices that the ledger lists for a node.
+const mostListed = 1024
+
+func (id *nodeID) devicesName() string { return "devices of " + id.name() }
+
+// listedDevices returns those that have had a birth. Some may send nothing for long.
+func (n *edgeNode) listedDevices(w *field.Write) []string {
+	return strings.Split(string(w.Declared(n.devicesName())), "/")
+}
+
+func (n *edgeNode) listDevice(w *field.Write, name string) {
+	if names := n.listedDevices(w); !slices.Contains(names, name) {
+		names = append(names, name)
+		w.Declare(n.devicesName(), []byte(strings.Join(slices.Delete(names, 1, max(1, len(names)-mostListed)), "/")))
+	}
+}
+
+// goingOn is what a node needs for that.
+type goingOn struct {
+	// from is nil unless its numbers go on from its last connection's. sought is when that was last looked for, of some times.
+	from   *field.Handover
+	sought sample.Time
+	times  int
+	// weighed has the devices that are done with, unless their aliases come to be trusted more.
+	weighed map[string]faith
+}
+
+// goOn is for a node that has had no birth since its bridge moved.
+func (n *edgeNode) goOn(h hand) {
+	g, now := &n.goingOn, h.w.Arrived
+	mayAsk := func(l *link) bool { return l.canAsk && now-l.connected < birthPatience }
+	// A bridge's full queue may yet show a gap, which only a timestamp can date.
+	if n.born || n.resumed == nil || !n.order.isWhole() || n.order.stamp == 0 || slices.ContainsFunc(n.links, mayAsk) {
+		return
+	}
+	if g.from == nil && g.times < 2 && now-g.sought > inFlight { // The last numbers may be logged late.
+		g.from, g.sought, g.times, g.weighed = n.follows(h.w, n.resumed, sessionBits), now, g.times+1, map[string]faith{}
+	}
+	if g.from == nil {
+		return
+	}
+	trust := n.trust(h.w)
+	for _, name := range slices.AppendSeq(n.listedDevices(h.w), maps.Keys(n.devices)) {
+		if was, isWeighed := g.weighed[name]; (!isWeighed || was < trust) && n.goOnWith(h, name, trust) {
+			g.weighed[name] = trust
+		}
+	}
+}
+
+// goOnWith reports false if some of the device's data has yet to be read.
+func (n *edgeNode) goOnWith(h hand, name string, trust faith) bool {
+	d := n.devices[name]
+	if n.broken[name] || d != nil && (d.born || d.goesOn) {
+		return true
+	}
+	last := n.book.last.tables[name]
+	if last == nil {
+		last = n.rostered(h.w, name)
+	}
+	if trust != fixed && (last == nil || last.hasAliases()) {
+		return true
+	}
+	if isRead, isRefused := n.parkedOf(name, sample.Forever); !isRead || isRefused || last == nil || h.w.KnownTurbine(last.turbine) == nil {
+		return isRead
+	}
+	if d == nil {
+		d = n.blank(h.w, name)
+		n.devices[name] = d
+	}
+	d.last, d.goesOn = last, true
+	n.vouch(h, d, n.goingOn.from)
+	if n.numbers == nil {
+		if n.findNumbers(h, last); n.numbers != nil {
+			h.w.AddNumber(n.numbers, n.number(uint8(n.order.newest), n.order.hashes[n.order.newest%remembered]))
+		}
+	}
+	return true
+}
+
+func (d *device) hasAliases() bool {
+	return len(d.byAlias) > 0 || slices.ContainsFunc(slices.Collect(maps.Values(d.byName)), func(m *declared) bool { return len(m.members) > 0 })
+}
+
+// vouch has a device's connection stand for its values from now on, if it has missed none of their changes.
+func (n *edgeNode) vouch(h hand, d *device, from *field.Handover) {
+	d.since = max(sample.Now(), d.since+birthsApart)
+	d.eachSensor(h, func(part *field.Part, name []byte) { h.w.GoOn(from, part, name, d.leg, d.since) })
+}
+
+// hasOutlasted reports whether the node has gone on sending, with no gap and no birth, since the farm took this edge back.
+// What was read just after that may have come long before.
+func (n *edgeNode) hasOutlasted() bool {
+	return n.dropped != 0 && min(n.heard, n.stood) > n.dropped+birthPatience && !n.skipped && n.order.isWhole()
+}
+
+// goOnAfterAbsence voids the doubts that the farm has cast meanwhile.
+func (n *edgeNode) goOnAfterAbsence(h hand) {
+	if !n.hasOutlasted() {
+		return
+	}
+	for _, d := range n.devices {
+		if (d.born || d.goesOn) && h.w.KnownTurbine(d.turbine) != nil {
+			n.vouch(h, d, h.w.Lasted(d.since))
+		}
+	}
+	n.dropped = 0
+}

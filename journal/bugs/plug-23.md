@@ -1,0 +1,17 @@
+# plug-23: with no rebirth, one edge's restart leaves steady switches unknown for good
+
+**Found by** an independent test of the clients and connectors.
+
+**How it showed.** A bridge relayed no commands, and its aliases were declared fixed. It moved and lost nothing, but the turbine's state stayed unknown, so a gated rule missed an overheat.
+
+**Cause.** The numbers were held against the last connection's only at the next birth. By reading, the same held for a connection that outlasts its edge's absence.
+
+**Fix.** The clerk does that with no birth, for each device whose data can be read, quiet ones too (`mqtt/unborn.go`). It logs a Resume, so that the new connection's end counts, and the next move goes on from it. An Affirm would also have ended the doubt about a lost change.
+
+**What failed.** Vouching at once for messages with no timestamps. A full queue's gap comes later, and could not be dated back into the move. Two existing tests showed that.
+
+**Test.** `TestASwitchIsKnownWithNoBirthIfTheNumbersGoOn` failed before.
+
+**Cost.** One note for each node, which lists its devices, and the looks in the logs that a rebirth would have had.
+
+**Left.** With no birth there is no `bdSeq`. So one in 256 of the moves that lose messages passes for whole, also if the node has restarted among those.
