@@ -69,7 +69,7 @@ func (k keptSettings) inForce() model.SettingsChange {
 }
 
 // hideSecrets is settings.Farm.Hide of a stored version.
-func hideSecrets(change *model.SettingsChange, secrets map[string]string) string {
+func hideSecrets(change *model.SettingsChange, secrets settings.Secrets) string {
 	farm, err := settings.ReadFarm(change.Text)
 	if err != nil {
 		return "# This version can't be read.\n"
@@ -126,7 +126,7 @@ func (s *Server) showSettings(c *serve.Call) (any, error) {
 
 // check returns a request's settings with their secrets, and the keys in which they differ from those in force.
 func (k keptSettings) check(text string) (next settings.Farm, changed []string, err error) {
-	secrets := map[string]string{}
+	secrets := settings.Secrets{}
 	for i := range k.history {
 		if strings.Contains(text, fmt.Sprintf(" %d.", k.history[i].Version)) { // As each of its stand-ins has.
 			hideSecrets(&k.history[i], secrets)

@@ -74,7 +74,7 @@ func TestSecretsAreHiddenAndPutBack(t *testing.T) {
 		site = "https://open.example.com"
 		receivers = [{url = "https://other.example.com/SECRET5"},
 			{url = "smtp://me:a@SECRET6/b@mail.example.com"}, {url = "mqtt://SECRET7:123#c@broker.example.com"}, {url = "smtp://SECRET8:4?@mail.example.com"}]`))
-	secrets := map[string]string{}
+	secrets := Secrets{}
 	shown := farm.Hide(3, secrets)
 	edge := must.Get(farm.Over(Edge{HQ: []string{"a:1"}}, nil))
 	ofEdge, _ := edge.Shown()

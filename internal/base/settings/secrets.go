@@ -52,31 +52,73 @@ func standIn(key, secret, mark string) string {
 	return u.Scheme + "://" + u.Host + "/" + mark
 }
 
-// Hide returns the text with a stand-in for each secret, which names a version. It adds what those stand for to secrets, unless that is nil.
-func (f Farm) Hide(version int, secrets map[string]string) string {
-	count := 0
-	return Farm{mapSecrets(f.tree, nil, func(key, secret string) string {
-		count++
-		shown := standIn(key, secret, fmt.Sprintf("%s %d.%d)", hiddenMark, version, count))
-		if secrets != nil {
-			secrets[shown] = secret
-		}
-		return shown
-	}).(table)}.Text()
+// Secrets has what stand-ins stand for.
+type Secrets map[string]secret
+
+type secret struct {
+	key, value string
+	origin     string // Of a header's receiver.
 }
 
-// Reveal undoes Hide.
-func (f Farm) Reveal(secrets map[string]string) (_ Farm, err error) {
-	return Farm{mapSecrets(f.tree, nil, func(key, shown string) string {
-		secret, isKnown := secrets[shown]
-		if !isKnown && strings.Contains(shown, hiddenMark) {
-			err = fmt.Errorf("a receiver's %s is %q, which stands for no secret of this farm: leave that as it was shown, or write all of the new value", key, shown)
+// Origin gives an address's scheme and host, which are all that a header's value or a key may be sent to.
+func Origin(address string) string {
+	u, err := url.Parse(strings.TrimSpace(address))
+	if err != nil {
+		return address
+	}
+	return strings.ToLower(u.Scheme + "://" + u.Host)
+}
+
+// eachHeader visits the headers of settings with stand-ins, and gives each the origin that the same settings have without.
+func eachHeader(shown, whole Farm, visit func(name, value, origin string)) {
+	for _, edge := range append([]string{""}, whole.Edges()...) {
+		receivers := whole.Receivers(edge)
+		for i, r := range shown.Receivers(edge) {
+			for _, name := range slices.Sorted(maps.Keys(r.Headers)) {
+				visit(name, r.Headers[name], Origin(receivers[i].URL))
+			}
 		}
-		if !isKnown {
-			return shown
+	}
+}
+
+// Hide returns the text with a stand-in for each secret, which names a version. It adds what those stand for to secrets, unless that is nil.
+func (f Farm) Hide(version int, secrets Secrets) string {
+	count := 0
+	shown := Farm{mapSecrets(f.tree, nil, func(key, value string) string {
+		count++
+		shown := standIn(key, value, fmt.Sprintf("%s %d.%d)", hiddenMark, version, count))
+		if secrets != nil {
+			secrets[shown] = secret{key: key, value: value}
 		}
-		return secret
-	}).(table)}, err
+		return shown
+	}).(table)}
+	if secrets != nil {
+		eachHeader(shown, f, func(_, value, origin string) {
+			if s, isHidden := secrets[value]; isHidden {
+				secrets[value] = secret{s.key, s.value, origin}
+			}
+		})
+	}
+	return shown.Text()
+}
+
+// Reveal undoes Hide. It refuses a stand-in under another key, or for another host, since an edit would then be a way to read a secret.
+func (f Farm) Reveal(secrets Secrets) (_ Farm, err error) {
+	whole := Farm{mapSecrets(f.tree, nil, func(key, shown string) string {
+		if s := secrets[shown]; s.key == key {
+			return s.value
+		}
+		if strings.Contains(shown, hiddenMark) {
+			err = fmt.Errorf("a receiver's %s is %q, which stands for no such secret of this farm: leave that as it was shown, or write all of the new value", key, shown)
+		}
+		return shown
+	}).(table)}
+	eachHeader(f, whole, func(name, value, origin string) {
+		if s, isHidden := secrets[value]; isHidden && s.origin != origin && err == nil {
+			err = fmt.Errorf("a header's value goes only to the host that it was given for: write that of %.60s again, or remove it", name)
+		}
+	})
+	return whole, err
 }
 
 // Shown returns an edge's settings as a file, with no secret. It also lists those that it has left out.
