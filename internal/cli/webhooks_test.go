@@ -41,7 +41,8 @@ func TestAWebhookIsEditedByItsNameAndShowsNoSecret(t *testing.T) {
 	if sh.run(edit+"--new-secret", "not shown again"); sh.backend.Policy().Webhooks[0].Secret == before.Secret {
 		t.Error("it has its old secret")
 	}
-	sh.run(edit+"--if-unacked,5m,--hours,18-06,--zone,UTC", "alert_raised, alert_acked")
+	sh.run(edit+"--if-unacked,5m", "error:", "can't take snapshot_saved")
+	sh.run(edit+"--if-unacked,5m,--hours,18-06,--zone,UTC,--event,alert_raised", "alert_raised, alert_acked")
 	sh.run(edit+"--if-unacked,0,--hours,", "alert_raised, alert_acked")
 	sh.run(edit+"--address,smtp://mail.example.com,--from,a@example.com,--to,b@example.com", "Changed")
 	sh.run(edit+"--address,mqtt://scada:a/b#c@broker.example.com", "under windsnap/hq/farms")

@@ -46,8 +46,8 @@ func (h *HQ) SetPolicy(ctx context.Context, p model.Policy) error {
 				return model.ErrConflict
 			}
 			old := *have
-			*have = p
-			return errors.Join(hook.HandOver(h.archive, b, old, p), restore.Deposit(h.archive, b, config, &old, have))
+			*have = hook.Dated(old, p)
+			return errors.Join(hook.HandOver(h.archive, b, old, *have), restore.Deposit(h.archive, b, config, &old, have))
 		})
 	})
 }

@@ -39,7 +39,7 @@ func setPagedEvents(w *model.Webhook, events []string) error {
 	}
 	for _, event := range events {
 		if !slices.Contains(w.Hears(), event) {
-			return serve.BadRequest("a webhook that pages can't take %s: it takes %s, %s or both, and is then told how those end", event, api.HookAlertRaised, api.HookLinkLost)
+			return serve.BadRequest("a webhook that pages can't take %s: give it the event %s, %s or both, and it is then told how those end", event, api.HookAlertRaised, api.HookLinkLost)
 		}
 	}
 	return nil

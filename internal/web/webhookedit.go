@@ -4,11 +4,11 @@ import (
 	"bytes"
 	"cmp"
 	"maps"
-	"net/url"
 	"slices"
 	"strings"
 
 	"github.com/windsnap/windsnap/api"
+	"github.com/windsnap/windsnap/internal/base/settings"
 	"github.com/windsnap/windsnap/internal/snapshot/records"
 	"github.com/windsnap/windsnap/internal/web/model"
 	"github.com/windsnap/windsnap/internal/web/serve"
@@ -76,7 +76,8 @@ func edited(old *model.Webhook, change api.WebhookChange) (model.Webhook, error)
 	req.From, req.To = *cmp.Or(change.From, &req.From), *cmp.Or(change.To, &req.To)
 	req.Farms, req.Rules, req.Severity = *cmp.Or(change.Farms, &req.Farms), *cmp.Or(change.Rules, &req.Rules), *cmp.Or(change.Severity, &req.Severity)
 	req.IfUnacked, req.Repeat, req.Zone = *cmp.Or(change.IfUnacked, &req.IfUnacked), *cmp.Or(change.Repeat, &req.Repeat), *cmp.Or(change.Zone, &req.Zone)
-	req.Events = *cmp.Or(change.Events, new(keptEvents(old, req.Paging)))
+	pages := old.IsPager() || req.IfUnacked != 0 || req.Repeat != 0 || req.Hours != ""
+	req.Events = *cmp.Or(change.Events, new(keptEvents(old, pages)))
 
 	req.Headers = map[string]string{}
 	for name, value := range change.Headers {
@@ -91,7 +92,7 @@ func edited(old *model.Webhook, change api.WebhookChange) (model.Webhook, error)
 		return *old, serve.BadRequest("a pager keeps incidents of its own, so the format can't change to or from one. Add another webhook and remove this: the new one takes over what needs somebody")
 	}
 	hook, err := checkedWebhook(&req, hqTopic)
-	switch isElsewhere := originOf(hook.URL) != originOf(old.URL); {
+	switch isElsewhere := settings.Origin(hook.URL) != settings.Origin(old.URL); {
 	case err != nil:
 		return hook, err
 	case isElsewhere && len(headers) > 0: // Or an edit would be a way to read them.
@@ -103,33 +104,29 @@ func edited(old *model.Webhook, change api.WebhookChange) (model.Webhook, error)
 	}
 	hook.ID, hook.Edits = old.ID, old.Edits+1
 	hook.KeepLanes(old)
+	if pages && change.Events == nil {
+		if hook.Unpaged = old.Unpaged; !old.Pages() {
+			hook.Unpaged = old.Events
+		}
+	}
 	return hook, nil
 }
 
-// keptEvents gives a webhook the events that it had, as far as one that begins to page can have them.
-func keptEvents(old *model.Webhook, paging api.Paging) []string {
-	if old.Pages() {
-		return old.Hears()
-	}
-	opening := slices.DeleteFunc(slices.Clone(old.Events), func(event string) bool { return event != api.HookAlertRaised && event != api.HookLinkLost })
-	if paging.IfUnacked == 0 && paging.Repeat == 0 && paging.Hours == "" || len(opening) == 0 {
+// keptEvents gives a webhook the events that it had. One that ceases to page goes back to those from before it began.
+func keptEvents(old *model.Webhook, pages bool) []string {
+	switch {
+	case !old.Pages():
 		return old.Events
+	case !pages && old.Unpaged != nil:
+		return old.Unpaged
 	}
-	return opening
+	return old.Hears()
 }
 
 // protocolOf gives "http", "smtp" or "mqtt", with or without TLS.
 func protocolOf(address string) string {
 	scheme, _, _ := strings.Cut(strings.ToLower(address), "://")
 	return strings.TrimSuffix(scheme, "s")
-}
-
-func originOf(address string) string {
-	u, err := url.Parse(address)
-	if err != nil {
-		return address
-	}
-	return strings.ToLower(u.Scheme + "://" + u.Host)
 }
 
 // differences names the parts that an edit has changed, and none of their values.

@@ -69,6 +69,10 @@ func (c *Config) nextAside(hookID string) (uint64, error) {
 func (p *post) setAside(b *archive.Batch, hookID string, number uint64) {
 	at := place{number, p.At}
 	b.If = append(b.If, archive.Condition{Key: at.postKey(hookID), Absent: true})
+	p.storeAside(b, hookID, at)
+}
+
+func (p *post) storeAside(b *archive.Batch, hookID string, at place) {
 	index.Set(b, at.postKey(hookID), p)
 	for _, subject := range append(p.subjects(), everything) {
 		index.Set(b, at.key(hookID, subject), at)

@@ -8,11 +8,30 @@ import (
 	"github.com/windsnap/windsnap/internal/hq/archive"
 	"github.com/windsnap/windsnap/internal/hq/index"
 	"github.com/windsnap/windsnap/internal/sample"
+	"github.com/windsnap/windsnap/internal/snapshot/records"
 	"github.com/windsnap/windsnap/internal/web/model"
 )
 
 // An edit keeps a webhook's id, and so its queues. Their messages are stored in no format, and go wherever the webhook
 // then points. This file has what else must follow from an edit.
+
+// Dated returns a new policy with each webhook's Since.
+func Dated(before, after model.Policy) model.Policy {
+	after.Webhooks = slices.Clone(after.Webhooks)
+	for i := range after.Webhooks {
+		hook := &after.Webhooks[i]
+		hook.Since = sample.Now()
+		if j := slices.IndexFunc(before.Webhooks, func(old model.Webhook) bool { return isUnmoved(&old, hook) && old.TakesAs(hook) }); j >= 0 {
+			hook.Since = before.Webhooks[j].Since
+		}
+	}
+	return after
+}
+
+// isUnmoved reports whether a webhook still tells the same people or program.
+func isUnmoved(old, hook *model.Webhook) bool {
+	return old.ID == hook.ID && old.URL == hook.URL && slices.Equal(old.To, hook.To)
+}
 
 // noteEdits adds to a batch the end of each edited webhook's pauses, and has one that pages look again at what needs somebody.
 func noteEdits(from *archive.Archive, b *archive.Batch, before, after model.Policy) error {
@@ -28,8 +47,16 @@ func noteEdits(from *archive.Archive, b *archive.Batch, before, after model.Poli
 				b.Delete = append(b.Delete, failureKey(queue.ID), failureKey(statesOf(queue.ID)))
 			}
 		}
+		if err := passOnLanes(from, b, old, hook); err != nil {
+			return err
+		}
 		if !hook.Pages() {
 			continue
+		}
+		if !old.Pages() {
+			if err := startPaging(from, b, old, hook); err != nil {
+				return err
+			}
 		}
 		earlier, err := index.Get[takeover](from, takeoverKey(hook.ID))
 		if err != nil {
@@ -63,13 +90,62 @@ func (e event) number() uint64 {
 }
 
 // ringAgain opens an incident at a pager that may not have it. One that has it passes over that.
-func ringAgain(b *archive.Batch, hook model.Webhook, stored index.Record[incident]) {
-	if in := stored.Value; !in.IsAcked && !in.Unheard {
-		in.Told = sample.Now()
-		in.ring(b, hook, in.Alerts)
-		b.If = append(b.If, stored.Unchanged())
-		in.store(b, hook)
+func (c *Config) ringAgain(b *archive.Batch, hook model.Webhook, stored index.Record[incident]) error {
+	in := stored.Value
+	if in.IsAcked || in.Unheard {
+		return nil
 	}
+	alerts, err := c.sort(in.Alerts)
+	in.Told = sample.Now()
+	in.ring(b, hook, alerts.announced(hook, in.Alerts))
+	b.If = append(b.If, stored.Unchanged())
+	in.store(b, hook)
+	return err
+}
+
+// startPaging gives a webhook incidents of what it has been told, or has messages waiting for. So those are not announced twice,
+// and it is reminded of them and hears how they end.
+func startPaging(from *archive.Archive, b *archive.Batch, old, hook model.Webhook) error {
+	// It may have paged until a moment ago.
+	has, err := pagingOf(from, hook.ID)
+	queued, queuedErr := queuedFor(from, old)
+	if err = errors.Join(err, queuedErr); err != nil {
+		return err
+	}
+	isQueued := map[records.AlertID]bool{}
+	for _, id := range queued {
+		isQueued[id] = true
+	}
+	knowsSince := old.Since
+	if !isUnmoved(&old, &hook) {
+		knowsSince = sample.Forever
+	}
+	now, told := sample.Now(), map[bool][]*records.Alert{} // By whether they are acknowledged.
+	err = index.Each(from, index.Active, sample.Forever-1, func(rows []index.Record[index.Row]) error {
+		for _, stored := range rows {
+			row, id := stored.Value, stored.Value.Alert.ID()
+			if !has.alert[id] && row.Announced() && (isQueued[id] || old.Announces(&row.Alert) && row.Received > knowsSince) {
+				isAcked := needOf(row) == acked
+				told[isAcked] = append(told[isAcked], &row.Alert)
+			}
+		}
+		return nil
+	})
+	for _, isAcked := range []bool{false, true} {
+		for _, in := range incidentsByFarm(hook, told[isAcked], now) {
+			in.Opened, in.Told, in.IsAcked = now, now, isAcked
+			in.store(b, hook)
+		}
+	}
+	links, linksErr := index.All[sample.Time](from, index.HookLinks.Range())
+	for _, lost := range links {
+		if farm := int(index.Number(lost.Key)); !has.link[farm] && old.AnnouncesLink(farm) && *lost.Value > knowsSince {
+			in := linkIncident(hook, farm, *lost.Value, now)
+			in.Opened, in.Told = now, now
+			in.store(b, hook)
+		}
+	}
+	return errors.Join(err, linksErr)
 }
 
 // stopPaging sends at once what still waited when a webhook ceased to page, and forgets its incidents. It hears of their ends as events.
@@ -90,11 +166,11 @@ func (c *Config) stopPaging(b *archive.Batch, hook model.Webhook) error {
 		if err = errors.Join(err, linkErr); err != nil {
 			return err
 		}
-		e.At, e.Alerts = min(e.At, sample.Now()), slices.Concat(alerts.ids[unanswered], alerts.ids[endedUnseen], alerts.ids[shelved])
+		e.At, e.Alerts = min(e.At, sample.Now()), alerts.announced(hook, slices.Concat(alerts.ids[unanswered], alerts.ids[endedUnseen], alerts.ids[shelved]))
 		if e.Came != 0 { // It goes before any end that is queued already.
 			e.At = max(e.Came, sample.Now()-giveUp/2)
 		}
-		if e.Type == api.HookLinkLost && isDown || e.Type == api.HookAlertRaised && !e.WasPaged && e.Alerts != nil {
+		if e.Type == api.HookLinkLost && isDown && hook.AnnouncesLink(e.Farm) || e.Type == api.HookAlertRaised && !e.WasPaged && len(e.Alerts) > 0 {
 			e.store(b, hook, e.number())
 		}
 	}

@@ -98,6 +98,11 @@ func (s *sorted) that(needs ...need) (alerts []*records.Alert) {
 	return alerts
 }
 
+// announced returns those of some of them that a webhook takes as it now is.
+func (s *sorted) announced(hook model.Webhook, ids []records.AlertID) []records.AlertID {
+	return slices.DeleteFunc(slices.Clone(ids), func(id records.AlertID) bool { return s.rows[id] == nil || !hook.Announces(&s.rows[id].Alert) })
+}
+
 // putOffShelved has shelved alerts looked at again. A pager is owed no end, since a shelf resolves its incident.
 func (s *sorted) putOffShelved(b *archive.Batch, hook model.Webhook, now sample.Time, wasPaged bool) {
 	if ids := s.ids[shelved]; ids != nil {
@@ -136,11 +141,11 @@ func (in *incident) store(b *archive.Batch, hook model.Webhook) {
 
 // ring tells that the incident needs somebody.
 func (in *incident) ring(b *archive.Batch, hook model.Webhook, ids []records.AlertID) {
-	if in.Alerts == nil {
+	if in.Alerts != nil {
+		in.tell(b, hook, api.HookAlertRaised, ids)
+	} else if hook.AnnouncesLink(in.Farm) {
 		in.tell(b, hook, api.HookLinkLost, nil)
-		return
 	}
-	in.tell(b, hook, api.HookAlertRaised, ids)
 }
 
 // event returns one of the time Told. Only a pager's are kept apart from those of other incidents.
@@ -242,7 +247,7 @@ func (c *Config) tendAlerts(b *archive.Batch, hook model.Webhook, in *incident, 
 	if len(ringing) > 0 && !in.IsAcked { // An alert that is raised again has a new incident.
 		if in.Witness = ringing[0]; reminds {
 			in.Told = now
-			in.ring(b, hook, ringing)
+			in.ring(b, hook, alerts.announced(hook, ringing))
 		}
 		return false, nil
 	}

@@ -29,7 +29,7 @@ func (c *Config) isNeedless(hook model.Webhook, message *post) (bool, error) {
 		if in.Value == nil || in.Value.IsAcked {
 			return err == nil, err
 		}
-		isFirst = in.Value.Told == in.Value.Opened
+		isFirst = staysOpen(hook) || in.Value.Told == in.Value.Opened // PagerDuty gets no reminders. A later page is for a new key.
 	case m.Event == api.HookLinkLost:
 		if since, err := index.Get[sample.Time](c.Archive, index.HookLinks.Key(uint64(m.Farm))); since.Value == nil {
 			return err == nil, err

@@ -224,9 +224,9 @@ func Forget(b *archive.Batch, before, after model.Policy) {
 	kept := queuesOf(after.Webhooks...)
 	for _, hook := range queuesOf(before.Webhooks...) {
 		if !slices.ContainsFunc(kept, func(w model.Webhook) bool { return w.ID == hook.ID }) {
-			b.Clear = append(b.Clear, archive.Prefix(eventsOf(hook.ID)), archive.Prefix(waitKey(hook.ID)), archive.Prefix(incidentsOf(hook.ID)),
-				archive.Prefix(lostOf(hook.ID)), archive.Prefix(asideOf(hook.ID)))
-			b.Delete = append(b.Delete, index.HookPosts.Named(hook.ID), oldAsideKey(hook.ID), failureKey(hook.ID), failureKey(statesOf(hook.ID)))
+			emptyLane(b, hook.ID)
+			b.Clear = append(b.Clear, archive.Prefix(waitKey(hook.ID)), archive.Prefix(incidentsOf(hook.ID)), archive.Prefix(lostOf(hook.ID)))
+			b.Delete = append(b.Delete, failureKey(statesOf(hook.ID)))
 		}
 	}
 }

@@ -76,6 +76,12 @@ func owedTo(from *archive.Archive, hook model.Webhook) (ids []records.AlertID, e
 	for _, e := range waits {
 		ids = append(ids, e.Value.Alerts...)
 	}
+	queued, queuedErr := queuedFor(from, hook)
+	return append(ids, queued...), errors.Join(err, queuedErr)
+}
+
+// queuedFor returns the alerts that a webhook's waiting events and messages announce.
+func queuedFor(from *archive.Archive, hook model.Webhook) (ids []records.AlertID, err error) {
 	for _, lane := range lanesOf(hook) {
 		events, eventsErr := index.All[event](from, archive.Prefix(eventsOf(lane.ID)))
 		next, nextErr := index.Get[post](from, index.HookPosts.Named(lane.ID))
@@ -91,37 +97,54 @@ func owedTo(from *archive.Archive, hook model.Webhook) (ids []records.AlertID, e
 	return ids, err
 }
 
+// paging is a webhook's waits and incidents, and the alerts and farms' links that those are of.
+type paging struct {
+	waits     []index.Record[event]
+	incidents []index.Record[incident]
+	alert     map[records.AlertID]bool
+	link      map[int]bool
+}
+
+func pagingOf(from *archive.Archive, hookID string) (paging, error) {
+	waits, err := index.All[event](from, archive.Range{From: waitKey(hookID), To: takeoverKey(hookID)})
+	open, openErr := index.All[incident](from, archive.Prefix(incidentsOf(hookID)))
+	has := paging{waits, open, map[records.AlertID]bool{}, map[int]bool{}}
+	for _, e := range waits {
+		has.link[e.Value.Farm] = true
+		for _, id := range e.Value.Alerts {
+			has.alert[id] = true
+		}
+	}
+	for _, in := range open {
+		has.link[in.Value.Farm] = has.link[in.Value.Farm] || in.Value.Alerts == nil
+		for _, id := range in.Value.Alerts {
+			has.alert[id] = true
+		}
+	}
+	return has, errors.Join(err, openErr)
+}
+
 // takeOver has a webhook wait for what came before it was added or edited, unless it has that in its waits or incidents.
 // Nothing is paged until then.
 func (c *Config) takeOver(b *archive.Batch, hook model.Webhook, note takeover) error {
-	given, err := index.All[event](c.Archive, archive.Range{From: waitKey(hook.ID), To: takeoverKey(hook.ID)})
-	open, openErr := index.All[incident](c.Archive, archive.Prefix(incidentsOf(hook.ID)))
-	if err = errors.Join(err, openErr); err != nil {
+	has, err := pagingOf(c.Archive, hook.ID)
+	if err != nil {
 		return err
 	}
-	hasAlert, hasLink := map[records.AlertID]bool{}, map[int]bool{}
-	for _, e := range given {
-		hasLink[e.Value.Farm] = true
-		for _, id := range e.Value.Alerts {
-			hasAlert[id] = true
-		}
+	for _, e := range has.waits {
 		reschedule(b, hook, e)
 	}
-	for _, in := range open {
-		hasLink[in.Value.Farm] = hasLink[in.Value.Farm] || in.Value.Alerts == nil
-		for _, id := range in.Value.Alerts {
-			hasAlert[id] = true
-		}
-		if note.HasMoved {
-			ringAgain(b, hook, in)
+	for i := 0; note.HasMoved && i < len(has.incidents); i++ {
+		if err := c.ringAgain(b, hook, has.incidents[i]); err != nil {
+			return err
 		}
 	}
 	byCame := map[sample.Time][]records.AlertID{}
 	err = c.eachUnpaged(hook, note, func(row *index.Row) {
 		id, n := row.Alert.ID(), needOf(row)
-		if !hasAlert[id] && (n == unanswered || n == endedUnseen || n == shelved) && row.Announced() && hook.Takes(&row.Alert) {
+		if !has.alert[id] && (n == unanswered || n == endedUnseen || n == shelved) && row.Announced() && hook.Takes(&row.Alert) {
 			came := max(row.Received, note.At-hook.IfUnacked)
-			hasAlert[id], byCame[came] = true, append(byCame[came], id)
+			has.alert[id], byCame[came] = true, append(byCame[came], id)
 		}
 	})
 	for _, came := range slices.Sorted(maps.Keys(byCame)) {
@@ -129,7 +152,7 @@ func (c *Config) takeOver(b *archive.Batch, hook model.Webhook, note takeover) e
 	}
 	links, linksErr := index.All[sample.Time](c.Archive, archive.Prefix(index.HookLinks.Key()))
 	for _, lost := range links {
-		if farm := int(index.Number(lost.Key)); !hasLink[farm] && slices.Contains(hook.Events, api.HookLinkLost) && hook.TakesFarm(farm) {
+		if farm := int(index.Number(lost.Key)); !has.link[farm] && hook.AnnouncesLink(farm) {
 			event{Type: api.HookLinkLost, Farm: farm, Since: *lost.Value, Came: *lost.Value}.wait(b, hook.ID, max(*lost.Value+hook.IfUnacked, note.At), uint64(farm))
 		}
 	}

@@ -1,6 +1,7 @@
 package hook
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"maps"
@@ -37,7 +38,8 @@ func (e event) wait(b *archive.Batch, hookID string, due sample.Time, number uin
 // page queues the events of webhooks that page, until ctx ends.
 func (c *Config) page(ctx context.Context) {
 	for chans.Sleep(ctx, pageEvery) {
-		for _, hook := range c.Policy().Webhooks {
+		policy, _ := index.Get[model.Policy](c.Archive, index.Policy.Key()) // If that can't be read, nothing else can.
+		for _, hook := range cmp.Or(policy.Value, &model.Policy{}).Webhooks {
 			var steps []func(*archive.Batch, model.Webhook) error
 			if hook.Pages() {
 				steps = append(steps, c.openIncidents, c.tendIncidents, c.resolveLost)
@@ -48,9 +50,10 @@ func (c *Config) page(ctx context.Context) {
 				b := archive.Batch{Vital: true}
 				err := step(&b, hook)
 				if err == nil && len(b.If) > 0 {
+					b.If = append(b.If, policy.Unchanged()) // An edit moves waits, incidents and queues too.
 					_, err = c.Archive.Write(ctx, &b)
 				}
-				if err != nil && ctx.Err() == nil {
+				if err != nil && !errors.Is(err, archive.ErrConflict) && ctx.Err() == nil {
 					c.Log.Warn("could not page", "webhook", hook.ID, "error", err)
 				}
 			}
@@ -98,13 +101,13 @@ func (c *Config) openIncidents(b *archive.Batch, hook model.Webhook) error {
 		for _, id := range e.Alerts {
 			isNews[id], isRepeat[id] = isNews[id] || !e.WasPaged, e.Repeat
 		}
-		if e.Farm == 0 {
+		if e.Farm == 0 || !hook.AnnouncesLink(e.Farm) {
 			continue
 		}
-		lost := incident{ID: incidentID(hook, linkSubject(e.Farm), now), Farm: e.Farm, Since: e.Since, Severity: plan.Alert}
-		isDown, err := c.isDown(&lost)
+		lost := linkIncident(hook, e.Farm, e.Since, now)
+		isDown, err := c.isDown(lost)
 		if isDown {
-			err = c.open(b, hook, &lost, now, nil)
+			err = c.open(b, hook, lost, now, nil)
 		}
 		if err != nil {
 			return err
@@ -128,6 +131,7 @@ func (c *Config) openIncidents(b *archive.Batch, hook model.Webhook) error {
 			answered = alerts.that(acked, ended, withdrawn)
 		}
 	}
+	ringing = slices.DeleteFunc(ringing, func(a *records.Alert) bool { return !hook.Announces(a) }) // It may have been edited as they waited.
 	for _, in := range incidentsByFarm(hook, ringing, now) {
 		in.Repeat = slices.ContainsFunc(in.Alerts, func(id records.AlertID) bool { return isRepeat[id] })
 		if err := c.open(b, hook, in, now, came); err != nil {
@@ -138,6 +142,10 @@ func (c *Config) openIncidents(b *archive.Batch, hook model.Webhook) error {
 		in.store(b, hook)
 	}
 	return nil
+}
+
+func linkIncident(hook model.Webhook, farm int, since, now sample.Time) *incident {
+	return &incident{ID: incidentID(hook, linkSubject(farm), now), Farm: farm, Since: since, Severity: plan.Alert}
 }
 
 func incidentsByFarm(hook model.Webhook, alerts []*records.Alert, now sample.Time) []*incident {

@@ -34,6 +34,12 @@ type Webhook struct {
 	Edits       int               `cbor:",omitempty"` // How often an admin has changed it.
 	// Lanes has the number of each recipient's queue, once To has been changed. See LaneNumbers.
 	Lanes []int `cbor:",omitempty"`
+
+	// These are from 0.7.0 on, and nothing goes wrong if an earlier release loses them.
+	// Unpaged has the events that it had before an edit made it page.
+	Unpaged []string `cbor:",omitempty"`
+	// Since is when it was added, or its receiver, events or filter last changed. It may not have been told of what came before.
+	Since sample.Time `cbor:",omitempty"`
 }
 
 // NeedsRelease6 reports whether an earlier release would lose a part of it.
@@ -52,6 +58,22 @@ func (w *Webhook) Label() string {
 // Takes reports whether its filter lets an alert through.
 func (w *Webhook) Takes(a *records.Alert) bool {
 	return a.ByHand == nil && w.TakesFarm(a.Farm) && w.TakesRule(a.Rule) && a.Severity >= w.Severity
+}
+
+// TakesAs reports whether it has the same filter as another, and the same events that open an incident.
+func (w *Webhook) TakesAs(o *Webhook) bool {
+	agree := func(event string) bool { return slices.Contains(w.Events, event) == slices.Contains(o.Events, event) }
+	return slices.Equal(w.Farms, o.Farms) && slices.Equal(w.Rules, o.Rules) && w.Severity == o.Severity && agree(api.HookAlertRaised) && agree(api.HookLinkLost)
+}
+
+// Announces reports whether it is told that an alert is raised.
+func (w *Webhook) Announces(a *records.Alert) bool {
+	return slices.Contains(w.Events, api.HookAlertRaised) && w.Takes(a)
+}
+
+// AnnouncesLink reports whether it is told that a farm's link is lost.
+func (w *Webhook) AnnouncesLink(farm int) bool {
+	return slices.Contains(w.Events, api.HookLinkLost) && w.TakesFarm(farm)
 }
 
 // TakesFarm reports whether its filter has a farm.
