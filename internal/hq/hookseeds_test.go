@@ -36,7 +36,7 @@ func TestEveryEventIsToldOnceWhateverIsEditedOrFails(t *testing.T) {
 					s.f.wait(time.Duration(2000+s.draw.IntN(3000)) * time.Millisecond)
 				}
 				s.set(func() { clear(s.faults) })
-				s.f.wait(2*notify.LastRetry + 3*time.Minute)
+				s.f.wait(2*notify.LastRetry + 11*time.Minute) // A failure's pause and a round's, and then the ring of an alert that has ended unseen.
 				s.checkOrders()
 				s.checkDuty()
 				s.checkPager()

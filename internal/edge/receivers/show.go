@@ -37,7 +37,7 @@ func (t *Teller) Show(ctx context.Context, number int, hook model.Webhook, state
 		delete(t.shows, s.id)
 		delete(t.problems, s.id)
 	}()
-	notify.Show(ctx, notify.Board{
+	t.sender.Show(ctx, notify.Board{
 		Hook: func() (model.Webhook, bool) { return hook, true }, States: states, MayStay: s.hasTurn,
 		MayConnect: func(ctx context.Context) bool {
 			s.isConnected.Store(false)

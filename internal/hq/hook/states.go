@@ -34,7 +34,7 @@ func (c *Config) showStates(ctx context.Context) {
 				ended[hook.ID] = done
 				work.Go(func() {
 					defer close(done)
-					notify.Show(ctx, c.board(hook.ID))
+					c.Sender.Show(ctx, c.board(hook.ID))
 				})
 			}
 		}

@@ -2,6 +2,7 @@ package notify
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"encoding/json"
 	"errors"
@@ -21,6 +22,7 @@ import (
 // Every machine that may show a webhook's states is the same client to its broker. So the broker has only one at a time, and
 // publishes that one's will before it admits the next. Each connection begins by publishing every state, and only then says
 // "online". So nothing is stored, and nothing that an earlier machine or a broker's restart has left can stay wrong.
+// A broker that loses its power forgets the will, so all that it retains also expires, and is renewed meanwhile.
 
 const (
 	// lookEvery is how often the states are worked out while no alert changes, and leastGap how often at most.
@@ -28,6 +30,10 @@ const (
 	// longestRedial is short, since people go by the states.
 	longestRedial = 10 * time.Second
 	inFlight      = 64
+	// usualLife is how long a broker retains a message. It is sent again after a third of that.
+	usualLife = time.Minute
+	// renewedIn is the number of looks that renewals are spread over, so that no change waits behind them all.
+	renewedIn = 8
 )
 
 // States gives a webhook's as they are now, and a channel that is closed when an alert changes.
@@ -42,24 +48,27 @@ type Board struct {
 	MayConnect, MayStay func(context.Context) bool
 	// Outcome is told of each failure, and with nil of each connection that has published every state.
 	Outcome func(context.Context, error)
+
+	life time.Duration // Zero means usualLife.
 }
 
 var errNotOurs = errors.New("this machine is not to show the states now")
 
 // Show keeps a board's states at its broker, until ctx ends or the webhook is removed.
-func Show(ctx context.Context, b Board) {
-	s := showing{Board: b, retained: map[string][]byte{}}
+func (s *Sender) Show(ctx context.Context, b Board) {
+	b.life = cmp.Or(b.life, usualLife)
+	board := showing{Board: b, sender: s}
 	for pause, failedBefore := time.Duration(0), false; chans.Sleep(ctx, pause); {
 		hook, exists := b.Hook()
 		if !exists {
 			return
 		}
-		began, err := time.Now(), errNotOurs
+		began, refused, err := time.Now(), board.refused, errNotOurs
 		if b.MayConnect(ctx) {
-			err = s.connected(ctx, hook)
+			err = board.connected(ctx, hook)
 		}
 		switch {
-		case err == nil:
+		case err == nil, board.refused != refused: // Shorter states may do.
 			pause, failedBefore = 0, false
 		case errors.Is(err, errNotOurs):
 			pause = FirstRetry / 2
@@ -74,8 +83,16 @@ func Show(ctx context.Context, b Board) {
 
 type showing struct {
 	Board
+	sender   *Sender
 	place    string
-	retained map[string][]byte // By topic, what the broker may have from this machine.
+	retained map[string]retained // By topic.
+	refused  int64               // The broker's, from one connection to the next.
+}
+
+// retained is a state that the broker may have from this machine.
+type retained struct {
+	payload []byte
+	sent    time.Time
 }
 
 // BrokerPlace tells apart the sets of states that a broker could have.
@@ -99,14 +116,18 @@ func (s *showing) connected(ctx context.Context, hook model.Webhook) error {
 	}
 	defer b.leave()
 	if place := BrokerPlace(&hook); place != s.place {
-		s.place, s.retained = place, map[string][]byte{}
+		s.place, s.retained, s.refused = place, map[string]retained{}, 0
 	}
+	b.refused.Store(s.refused)
+	defer func() { s.refused = b.refused.Load() }()
 	for topic := range s.retained {
-		s.retained[topic] = nil
+		s.retained[topic] = retained{}
 	}
+	s.sender.brokers.Store(brokerKey(hook), b)
+	defer s.sender.brokers.CompareAndDelete(brokerKey(hook), b)
 	tick := time.NewTicker(lookEvery)
 	defer tick.Stop()
-	for isFirst := true; ; isFirst = false {
+	for saidOnline := (time.Time{}); ; {
 		now, exists := s.Hook()
 		if !exists || BrokerPlace(&now) != s.place {
 			_ = s.publish(ctx, b, hook.Topic, nil) // Any that stay are marked by the will.
@@ -120,10 +141,11 @@ func (s *showing) connected(ctx context.Context, hook model.Webhook) error {
 			return errNotOurs
 		}
 		gap := max(leastGap, min(3*time.Since(began), lookEvery/2))
-		if err = s.publish(ctx, b, hook.Topic, states); err == nil && isFirst {
-			if err = b.publish(ctx, status, []byte("online"), true); err == nil {
+		if err = s.publish(ctx, b, hook.Topic, states); err == nil && time.Since(saidOnline) >= s.life/3 {
+			if err = b.publish(ctx, status, []byte("online"), s.life); err == nil && saidOnline.IsZero() {
 				s.Outcome(ctx, nil)
 			}
+			saidOnline = time.Now()
 		}
 		if err != nil || !chans.Sleep(ctx, gap) {
 			return err
@@ -142,28 +164,34 @@ func (s *showing) connected(ctx context.Context, hook model.Webhook) error {
 	}
 }
 
-// publish sends the states that differ from the broker's, and removes those that are no longer among them.
+// publish sends the states that differ from the broker's, renews some, and removes those that are no longer among them.
 func (s *showing) publish(ctx context.Context, b *broker, prefix string, states []api.TurbineState) error {
 	work, failing := errgroup.WithContext(ctx)
 	work.SetLimit(inFlight)
 	send := func(topic string, payload []byte) {
 		if failing.Err() == nil {
-			work.Go(func() error { return b.publish(ctx, topic, payload, true) })
+			work.Go(func() error { return b.publish(ctx, topic, payload, s.life) })
 		}
 	}
-	now := make(map[string][]byte, len(states))
-	for i := range states {
-		topic := fmt.Sprintf("%s/farms/%d", prefix, states[i].Farm)
-		if states[i].Turbine != 0 {
-			topic += fmt.Sprint("/turbines/", states[i].Turbine)
+	now, renewals := make(map[string]retained, len(states)), max(inFlight, len(states)/renewedIn+1)
+	for _, state := range states {
+		topic := fmt.Sprintf("%s/farms/%d", prefix, state.Farm)
+		if state.Turbine != 0 {
+			topic += fmt.Sprint("/turbines/", state.Turbine)
 		}
-		if now[topic] = b.fitted(topic, states[i]); !bytes.Equal(now[topic], s.retained[topic]) {
-			s.retained[topic] = now[topic]
-			send(topic, now[topic])
+		was, payload := s.retained[topic], b.fitted(topic, state)
+		if bytes.Equal(payload, was.payload) {
+			if now[topic] = was; renewals == 0 || time.Since(was.sent) < s.life/3 {
+				continue
+			}
+			renewals--
 		}
+		now[topic] = retained{payload, time.Now()}
+		s.retained[topic] = now[topic]
+		send(topic, payload)
 	}
 	for topic := range s.retained {
-		if now[topic] == nil {
+		if _, stays := now[topic]; !stays {
 			send(topic, nil)
 		}
 	}
@@ -174,10 +202,10 @@ func (s *showing) publish(ctx context.Context, b *broker, prefix string, states 
 	return err
 }
 
-// fitted lists as many of a state's alerts as the broker takes.
+// fitted lists as many of a state's alerts as the broker takes. To keep under half of what it has refused finds its limit in a few tries.
 func (b *broker) fitted(topic string, state api.TurbineState) []byte {
 	payload := must.Get(json.Marshal(state))
-	for !b.takes(topic, payload) && len(state.Alerts) > 0 {
+	for (!b.isWithin(topic, payload) || b.mayRefuse(2*len(payload))) && len(state.Alerts) > 0 {
 		state.Alerts = state.Alerts[:len(state.Alerts)/2]
 		payload = must.Get(json.Marshal(state))
 	}

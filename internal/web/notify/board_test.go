@@ -24,10 +24,12 @@ type plant struct {
 	hook    model.Webhook
 	states  []api.TurbineState
 	outcome error
+	sender  *Sender
+	life    time.Duration
 }
 
 func newPlant(url string, turbines int) *plant {
-	p := &plant{hook: model.Webhook{URL: url, Format: api.FormatMQTT, Topic: "windsnap/hq"}}
+	p := &plant{hook: model.Webhook{URL: url, Format: api.FormatMQTT, Topic: "windsnap/hq"}, sender: NewSender(nil, nil), life: time.Hour}
 	for i := range turbines {
 		p.states = append(p.states, api.TurbineState{Farm: 1, Turbine: i + 1, State: api.StateOK})
 	}
@@ -44,7 +46,8 @@ func (p *plant) show(t *testing.T) (stop func()) {
 	ctx, cancel := context.WithCancel(t.Context())
 	var work sync.WaitGroup
 	work.Go(func() {
-		Show(ctx, Board{
+		p.sender.Show(ctx, Board{
+			life: p.life,
 			Hook: func() (hook model.Webhook, exists bool) {
 				p.with(func() { hook = p.hook })
 				return hook, hook.URL != ""

@@ -4,11 +4,13 @@ import (
 	"context"
 	"crypto/tls"
 	"crypto/x509"
+	"encoding/base64"
 	"errors"
 	"fmt"
 	"io"
 	"net"
 	"net/textproto"
+	"net/url"
 	"slices"
 	"strings"
 	"syscall"
@@ -59,7 +61,7 @@ func withoutSecrets(err error, hook model.Webhook) error {
 	if !ok {
 		return err
 	}
-	secrets := []string{hook.Secret}
+	secrets := append(secretsOf(hook.URL), hook.Secret)
 	for _, value := range hook.Headers {
 		secrets = append(secrets, value, value[strings.LastIndexByte(value, ' ')+1:]) // As in "Bearer TOKEN".
 	}
@@ -69,6 +71,24 @@ func withoutSecrets(err error, hook model.Webhook) error {
 	}
 	answer.words = shortened(answer.words, 100)
 	return answer
+}
+
+// secretsOf returns the parts of an address that a list hides, as typed and as a receiver may quote them.
+func secretsOf(address string) (secrets []string) {
+	u, err := url.Parse(address)
+	if err != nil {
+		return nil
+	}
+	if password, has := u.User.Password(); has {
+		secrets = append(secrets, password, base64.StdEncoding.EncodeToString([]byte(u.User.Username()+":"+password)))
+	}
+	pieces := slices.Concat([]string{u.Path, u.EscapedPath(), u.RawQuery}, strings.Split(u.Path, "/"), strings.Split(u.EscapedPath(), "/"))
+	for _, values := range u.Query() {
+		pieces = append(pieces, values...)
+	}
+	const shortestKey = 6 // To take out a shorter piece would spoil other words.
+	secrets = append(secrets, slices.DeleteFunc(pieces, func(piece string) bool { return len(piece) < shortestKey })...)
+	return secrets
 }
 
 // plainError says an error of the network in other words.

@@ -22,12 +22,12 @@ func TestOnlyAdminsGetWhatAReceiverSays(t *testing.T) {
 	} {
 		server := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 			if conn, _, err := http.NewResponseController(w).Hijack(); err == nil {
-				fmt.Fprintf(conn, answer, r.URL.Path)
+				fmt.Fprintf(conn, answer, "words"+r.URL.RequestURI()+"+"+r.URL.Query().Get("sig")+"+"+r.Header.Get("Authorization")[6:])
 				conn.Close()
 			}
 		}))
-		err := NewSender(nil, nil).Send(t.Context(), model.Webhook{URL: server.URL + "/hooks/s3cret"}, []byte("{}"))
-		if server.Close(); err == nil || strings.Contains(err.Error(), "s3cret") || !strings.Contains(ForAdmins(err), "s3cret") {
+		err := NewSender(nil, nil).Send(t.Context(), model.Webhook{URL: strings.Replace(server.URL, "//", "//me:s3cret@", 1) + "/hooks/s3cret-1?v=1&sig=s3cret%2F2"}, []byte("{}"))
+		if server.Close(); err == nil || strings.Contains(err.Error(), "words") || !strings.Contains(ForAdmins(err), "words…?…+…+…") {
 			t.Errorf("%q gives the error %q, and admins get %q", answer, err, ForAdmins(err))
 		}
 	}

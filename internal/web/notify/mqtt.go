@@ -10,6 +10,7 @@ import (
 	"fmt"
 	"net"
 	"net/url"
+	"sync/atomic"
 	"time"
 
 	"github.com/eclipse/paho.golang/packets"
@@ -28,6 +29,21 @@ type broker struct {
 	*paho.Client
 	wire    net.Conn
 	largest int // The most bytes of a packet, or zero.
+	// refused is the length of the shortest payload that it has called too large, or zero. It may have a limit
+	// that it doesn't announce, and Mosquitto hangs up on a payload over that.
+	refused atomic.Int64
+}
+
+// isWithin reports whether a length is within the limit that the broker has announced.
+func (b *broker) isWithin(topic string, payload []byte) bool {
+	const mostOverhead = 16
+	return b.largest == 0 || len(topic)+len(payload)+mostOverhead <= b.largest
+}
+
+// mayRefuse reports whether it has refused a payload of some length, or a shorter one.
+func (b *broker) mayRefuse(length int) bool {
+	refused := b.refused.Load()
+	return refused != 0 && int64(length) >= refused
 }
 
 // connectBroker ends any other connection of the same client.
@@ -71,20 +87,19 @@ func connectBroker(ctx context.Context, address, client string, will *paho.WillM
 	return nil, err
 }
 
-func (b *broker) takes(topic string, payload []byte) bool {
-	const mostOverhead = 16
-	return b.largest == 0 || len(topic)+len(payload)+mostOverhead <= b.largest
-}
-
-// publish returns once the broker has taken a message.
-func (b *broker) publish(ctx context.Context, topic string, payload []byte, isRetained bool) error {
-	if !b.takes(topic, payload) {
+// publish returns once the broker has taken a message. That retains it for some time, unless this is zero.
+func (b *broker) publish(ctx context.Context, topic string, payload []byte, retainedFor time.Duration) error {
+	if !b.isWithin(topic, payload) {
 		return fmt.Errorf("%w: the broker takes no more than %d bytes", ErrContent, b.largest)
 	}
 	ctx, cancel := context.WithTimeout(ctx, postLimit)
 	defer cancel()
 	defer context.AfterFunc(ctx, func() { b.wire.Close() })() // The library's write heeds no context.
-	answer, err := b.Publish(ctx, &paho.Publish{Topic: topic, Payload: payload, QoS: 1, Retain: isRetained})
+	message := &paho.Publish{Topic: topic, Payload: payload, QoS: 1, Retain: retainedFor > 0}
+	if message.Retain {
+		message.Properties = &paho.PublishProperties{MessageExpiry: new(uint32(retainedFor / time.Second))}
+	}
+	answer, err := b.Publish(ctx, message)
 	switch {
 	case err == nil:
 		return nil
@@ -96,7 +111,12 @@ func (b *broker) publish(ctx context.Context, topic string, payload []byte, isRe
 		return errors.New("the broker closed the connection")
 	case answer.ReasonCode == packets.PubackNotAuthorized:
 		return fmt.Errorf("the broker doesn't let this user publish to %s", topic)
-	case answer.ReasonCode == packets.PubackPayloadFormatInvalid || answer.ReasonCode == packets.DisconnectPacketTooLarge:
+	case answer.ReasonCode == packets.DisconnectPacketTooLarge:
+		if !b.mayRefuse(len(payload)) {
+			b.refused.Store(int64(len(payload)))
+		}
+		return fmt.Errorf("%w: the broker takes no message of %d bytes", ErrContent, len(payload))
+	case answer.ReasonCode == packets.PubackPayloadFormatInvalid:
 		return fmt.Errorf("%w: the broker answered with code %#x", ErrContent, answer.ReasonCode)
 	}
 	return fmt.Errorf("the broker refused a message with code %#x", answer.ReasonCode)
@@ -108,14 +128,20 @@ func (b *broker) leave() {
 	_ = b.Disconnect(&paho.Disconnect{ReasonCode: packets.DisconnectDisconnectWithWillMessage})
 }
 
-// publishEvent has a connection of its own, so any machine can do it, whichever shows the states.
-func publishEvent(ctx context.Context, hook model.Webhook, event string, body []byte) error {
+func brokerKey(hook model.Webhook) [2]string { return [2]string{hook.URL, hook.Topic} }
+
+// publishEvent uses the states' connection if this machine has that, since a broker may allow a user only one.
+func (s *Sender) publishEvent(ctx context.Context, hook model.Webhook, event string, body []byte) error {
+	topic := hook.Topic + "/events/" + event
+	if shared, isShown := s.brokers.Load(brokerKey(hook)); isShown && !shared.(*broker).mayRefuse(len(body)) {
+		return shared.(*broker).publish(ctx, topic, body, 0)
+	}
 	b, err := connectBroker(ctx, hook.URL, clientID(rand.Text()), nil)
 	if err != nil {
 		return err
 	}
 	defer b.leave()
-	return b.publish(ctx, hook.Topic+"/events/"+event, body, false)
+	return b.publish(ctx, topic, body, 0)
 }
 
 // clientID makes one that every broker must accept: 23 letters and digits.

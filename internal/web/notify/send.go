@@ -37,6 +37,7 @@ type Sender struct {
 	farmName    func(farm int) string
 	transport   http.RoundTripper
 	mailServers sync.Map // By address.
+	brokers     sync.Map // The connections over which it shows states, by brokerKey.
 }
 
 // NewSender uses the real network if the transport is nil.
@@ -61,7 +62,7 @@ func (s *Sender) Send(ctx context.Context, hook model.Webhook, body []byte) erro
 		server, _ := s.mailServers.LoadOrStore(hook.URL, newMailServer())
 		return mailError(sendMail(ctx, server.(*mailServer), hook, &m, s.lines(&m)))
 	case api.FormatMQTT:
-		return publishEvent(ctx, hook, m.Event, body)
+		return s.publishEvent(ctx, hook, m.Event, body)
 	case api.FormatSlack:
 		return s.post(ctx, hook, http.Header{}, slackBody(s.lines(&m), m.Link))
 	case api.FormatPagerDuty:
