@@ -10,6 +10,6 @@
 
 **Test.** `TestAFarmWithNoQuorumKeepsItsLinkAndFollowsRevocations`.
 
-**What is left.** They are in memory until a quorum commits them, so an edge that restarts has the old ones until it has heard again. After a restore, a farm with no leader gets none, since it may know of revocations that the backup lacks.
+At first they were only in memory, and a farm with no leader got none after a restore. [spanner-6](spanner-6.md) mended both.
 
 **Not chosen.** Refusing every request, as an edge does that is behind its farm. People at a farm with no quorum need its alerts most.

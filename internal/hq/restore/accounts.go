@@ -9,7 +9,6 @@ import (
 	"github.com/windsnap/windsnap/internal/hq/archive"
 	"github.com/windsnap/windsnap/internal/hq/index"
 	"github.com/windsnap/windsnap/internal/net/trust"
-	"github.com/windsnap/windsnap/internal/sample"
 	"github.com/windsnap/windsnap/internal/snapshot/records"
 	"github.com/windsnap/windsnap/internal/web/access"
 	"github.com/windsnap/windsnap/internal/web/model"
@@ -31,7 +30,7 @@ func doubtAccess(b *archive.Batch, config *records.Config, self Machine, hasNewA
 	if err != nil {
 		return err
 	}
-	state.Doubt(sample.Forever)
+	state.Doubt()
 	endSessions(b)
 	for _, r := range self.Revoked {
 		state.KeepRevoked(r)
@@ -68,9 +67,9 @@ func MendAccess(from index.Reader, b *archive.Batch, life *Lineage, config *reco
 	}
 	before := ours.Encode()
 	if isProven && theirs.Seal.At > ours.Doubted { // So this is a disk image.
-		ours.Doubt(theirs.Seal.At)
+		ours.Doubt()
 		endSessions(b)
-		doubtPolicy(policy, theirs.Seal.At)
+		doubtPolicy(policy)
 	}
 	narrow := ours.Narrow
 	if isMessenger {

@@ -49,7 +49,7 @@ func Notice(b *archive.Batch, old *Lineage, life Lineage, config *records.Config
 		index.Set(b, index.Lineage.Key(), life)
 	case old.Incarnation != life.Incarnation:
 		renumber(b, life, config)
-		doubtPolicy(policy, sample.Forever)
+		doubtPolicy(policy)
 		return doubtAccess(b, config, self, old.Authority != "" && old.Authority != life.Authority)
 	case old.Authority == "" && life.Authority != "":
 		old.Authority = life.Authority

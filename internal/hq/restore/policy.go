@@ -79,10 +79,10 @@ func changesOf(old, next *model.Policy, at sample.Time) map[string]sample.Time {
 	return changed
 }
 
-// doubtPolicy is for a policy from a backup or a disk image. Its grants may have ended, if they were set by some time. Its
+// doubtPolicy is for a policy from a backup or a disk image. Its grants may have ended, or be the work of a revoked admin. Its
 // retention may have been lengthened, and later holds are lost, so nothing is deleted by it.
-func doubtPolicy(p *model.Policy, setBy sample.Time) {
-	if p.Provider != nil && p.Changed[providerPart] <= setBy {
+func doubtPolicy(p *model.Policy) {
+	if p.Provider != nil {
 		p.Provider.Unconfirmed = true
 	}
 	p.Stopped.Snapshots, p.RetentionDays = cmp.Or(p.RetentionDays, p.Stopped.Snapshots), 0

@@ -12,13 +12,11 @@ import (
 )
 
 // Doubt is for a state from a backup or a disk image, which lacks all later revocations.
-// It ends the join codes, and leaves unconfirmed every account that was made by some time.
-func (s *State) Doubt(madeBy sample.Time) {
+// It ends the join codes, and leaves every account unconfirmed: also one that is newer than an image, whose revoked admins may have made it.
+func (s *State) Doubt() {
 	s.Codes, s.Witnesses, s.Doubted = nil, nil, sample.Now()
 	for i := range s.Accounts {
-		if a := &s.Accounts[i]; a.Created <= madeBy {
-			a.Unconfirmed = true
-		}
+		s.Accounts[i].Unconfirmed = true
 	}
 }
 
