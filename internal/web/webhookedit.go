@@ -103,6 +103,7 @@ func edited(old *model.Webhook, change api.WebhookChange) (model.Webhook, error)
 		hook.Secret, hook.Key = old.Secret, old.Key // Release 0.1.0 took any secret, and signed with its own bytes.
 	}
 	hook.ID, hook.Edits = old.ID, old.Edits+1
+	hook.GuardsMail = hook.Format == api.FormatMail && (old.GuardsMail || hook.URL != old.URL)
 	hook.KeepLanes(old)
 	if pages && change.Events == nil {
 		if hook.Unpaged = old.Unpaged; !old.Pages() {

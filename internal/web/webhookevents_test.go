@@ -24,3 +24,12 @@ func TestAnEditOfPagingTakesNoEventAwayAndLeavesNoneBehind(t *testing.T) {
 		}
 	}
 }
+
+func TestMailIsGuardedOnceItsAddressChanges(t *testing.T) {
+	stored := must.Get(checkedWebhook(&api.Webhook{URL: "smtp://relay.example", From: "a@example.com", To: []string{"b@example.com"}}, hqTopic))
+	named := must.Get(edited(&stored, api.WebhookChange{Name: new("duty")}))
+	moved := must.Get(edited(&named, api.WebhookChange{URL: new("smtp://other.example")}))
+	if renamed := must.Get(edited(&moved, api.WebhookChange{Name: new("night")})); named.GuardsMail || !moved.GuardsMail || !renamed.GuardsMail {
+		t.Errorf("it is guarded: %t, %t, %t", named.GuardsMail, moved.GuardsMail, renamed.GuardsMail)
+	}
+}

@@ -81,7 +81,7 @@ func (s *Server) addWebhook(c *serve.Call) (any, error) {
 	if err = cmp.Or(err, checkFilter(&hook, &model.Webhook{}, config)); err != nil {
 		return nil, err
 	}
-	hook.ID = serve.NewID("w")
+	hook.ID, hook.GuardsMail = serve.NewID("w"), hook.Format == api.FormatMail
 	err = s.EditPolicy(c, func(p *model.Policy) error {
 		if len(p.Webhooks) >= maxWebhooks {
 			return serve.Conflict("there are already %d webhooks: remove one first", maxWebhooks)

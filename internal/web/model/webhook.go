@@ -35,9 +35,11 @@ type Webhook struct {
 	// Lanes has the number of each recipient's queue, once To has been changed. See LaneNumbers.
 	Lanes []int `cbor:",omitempty"`
 
-	// These are from 0.7.0 on, and nothing goes wrong if an earlier release loses them.
+	// These are from 0.7.0 on, and it goes on as before if an earlier release loses them.
 	// Unpaged has the events that it had before an edit made it page.
 	Unpaged []string `cbor:",omitempty"`
+	// GuardsMail says that mail needs a trusted certificate to leave the private network. An address from an earlier release, or a farm's, may have no such server.
+	GuardsMail bool `cbor:",omitempty"`
 	// Since is when it was added, or its receiver, events or filter last changed. It may not have been told of what came before.
 	Since sample.Time `cbor:",omitempty"`
 }

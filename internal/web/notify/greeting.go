@@ -3,7 +3,6 @@ package notify
 import (
 	"context"
 	"net"
-	"net/url"
 	"sync"
 	"time"
 
@@ -21,7 +20,7 @@ type mailSession struct {
 
 // firstToGreet waits as long as a slow server may take. But one connection may hang where the next works, so it tries others meanwhile.
 // Only the first one's failure counts, since a server may refuse a second. All are closed when ctx ends.
-func (s *mailServer) firstToGreet(ctx context.Context, address *url.URL) mailSession {
+func (s *mailServer) firstToGreet(ctx context.Context, address mailAddress) mailSession {
 	outcome := make(chan mailSession)
 	try := func(isFirst bool) {
 		if session := s.greet(ctx, address); isFirst || session.err == nil {
@@ -43,13 +42,13 @@ func (s *mailServer) firstToGreet(ctx context.Context, address *url.URL) mailSes
 	}
 }
 
-func (s *mailServer) greet(ctx context.Context, address *url.URL) mailSession {
+func (s *mailServer) greet(ctx context.Context, address mailAddress) mailSession {
 	// Connections are opened in turn, but one that the server is slow to greet gives its turn up.
 	s.dialling.Lock()
 	endTurn := sync.OnceFunc(s.dialling.Unlock)
 	defer endTurn()
 	defer time.AfterFunc(postLimit, endTurn).Stop()
-	wire, err := dialMail(ctx, address)
+	wire, err := dialMail(ctx, address.URL)
 	if err != nil {
 		return mailSession{err: err}
 	}

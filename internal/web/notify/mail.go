@@ -32,7 +32,7 @@ func sendMail(ctx context.Context, server *mailServer, hook model.Webhook, m *ap
 	if err != nil {
 		return errAddress
 	}
-	return server.send(ctx, address, letter{message, strings.Join(lines, "\n") + "\n\n" + m.Link + "\n"})
+	return server.send(ctx, mailAddress{address, hook.GuardsMail}, letter{message, strings.Join(lines, "\n") + "\n\n" + m.Link + "\n"})
 }
 
 // dialMail connects to a server. The library would leave that open if a greeting failed, and would not end a wait with ctx.
@@ -48,22 +48,40 @@ func dialMail(ctx context.Context, address *url.URL) (net.Conn, error) {
 	return dial(ctx, "tcp", net.JoinHostPort(address.Hostname(), cmp.Or(address.Port(), usualPort)))
 }
 
-// mailClient never sends a password unencrypted. Without one, it encrypts if the server can.
-func mailClient(address *url.URL, conn net.Conn) (*mail.Client, error) {
+type mailAddress struct {
+	*url.URL
+	isGuarded bool // As model.Webhook.GuardsMail.
+}
+
+// sharedSpace is that of carriers and of many VPNs (RFC 6598).
+var sharedSpace = netip.MustParsePrefix("100.64.0.0/10")
+
+// needsTrust reports whether a server that was reached at some IP address must have a trusted certificate. A site's own relay
+// seldom has one, and hardly any certificate names an IP address.
+func (a mailAddress) needsTrust(at netip.Addr) bool {
+	at = at.Unmap()
+	isPublic := at.IsGlobalUnicast() && !at.IsPrivate() && !sharedSpace.Contains(at)
+	return a.User != nil || a.Scheme == "smtps" || a.isGuarded && isPublic && net.ParseIP(a.Hostname()) == nil
+}
+
+// mailClient encrypts if the server can, and refuses one that can't if that needs trust.
+func mailClient(address mailAddress, conn net.Conn) (*mail.Client, error) {
 	host, _ := os.Hostname() // The address serves without it.
 	options := []mail.Option{
 		mail.WithDialContextFunc(func(context.Context, string, string) (net.Conn, error) { return conn, nil }),
 		mail.WithHELO(greetingName(host, conn.LocalAddr().(*net.TCPAddr).AddrPort().Addr())),
-		mail.WithTimeout(replyLimit), mail.WithTLSPolicy(mail.TLSOpportunistic),
+		mail.WithTimeout(replyLimit), mail.WithTLSPolicy(mail.TLSMandatory),
 	}
 	if address.User != nil {
 		password, _ := address.User.Password()
 		// A server that keeps hashed passwords may offer challenges that it can't check.
-		options = append(options, mail.WithTLSPolicy(mail.TLSMandatory), mail.WithOpportunisticSMTPAuth(mail.SMTPAuthPlain, mail.SMTPAuthLogin),
+		options = append(options, mail.WithOpportunisticSMTPAuth(mail.SMTPAuthPlain, mail.SMTPAuthLogin),
 			mail.WithUsername(address.User.Username()), mail.WithPassword(password))
-	} else if address.Scheme == "smtp" {
+	}
+	if !address.needsTrust(conn.RemoteAddr().(*net.TCPAddr).AddrPort().Addr()) {
 		// This mail would go in plain text if the server offered nothing, so any certificate is better than that (RFC 7435).
-		options = append(options, mail.WithTLSConfig(&tls.Config{ServerName: address.Hostname(), InsecureSkipVerify: true})) //nolint:gosec // See above.
+		options = append(options, mail.WithTLSPolicy(mail.TLSOpportunistic),
+			mail.WithTLSConfig(&tls.Config{ServerName: address.Hostname(), InsecureSkipVerify: true})) //nolint:gosec // See above.
 	}
 	if address.Scheme == "smtps" {
 		options = append(options, mail.WithSSL())

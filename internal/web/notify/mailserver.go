@@ -5,7 +5,6 @@ import (
 	"errors"
 	"fmt"
 	"io"
-	"net/url"
 	"sync"
 	"time"
 
@@ -40,7 +39,7 @@ func newMailServer() *mailServer {
 	return &mailServer{ended: make(chan struct{}), redialAfter: 50 * time.Second}
 }
 
-func (s *mailServer) send(ctx context.Context, address *url.URL, message letter) error {
+func (s *mailServer) send(ctx context.Context, address mailAddress, message letter) error {
 	room, err := s.attempt(ctx, address, message)
 	if room == nil {
 		return err
@@ -58,7 +57,7 @@ func (s *mailServer) send(ctx context.Context, address *url.URL, message letter)
 }
 
 // attempt sends once. If that may have failed because of others, room is closed once one of those has ended.
-func (s *mailServer) attempt(ctx context.Context, address *url.URL, message letter) (room <-chan struct{}, err error) {
+func (s *mailServer) attempt(ctx context.Context, address mailAddress, message letter) (room <-chan struct{}, err error) {
 	s.mu.Lock()
 	s.open++
 	room = s.ended
@@ -81,7 +80,7 @@ func (s *mailServer) attempt(ctx context.Context, address *url.URL, message lett
 	return room, err
 }
 
-func (s *mailServer) converse(ctx context.Context, address *url.URL, message letter) error {
+func (s *mailServer) converse(ctx context.Context, address mailAddress, message letter) error {
 	ctx, hangUp := context.WithCancel(ctx)
 	defer hangUp()
 	session := s.firstToGreet(ctx, address)
