@@ -182,6 +182,9 @@ func (s *Server) setSettings(c *serve.Call) (any, error) {
 	if next.Text() == latest.Text && (!isSeen || !wouldHelp || latest.Version == 0) {
 		return k.describe(), nil
 	}
+	if err := k.askIfErasing(next); err != nil && !req.Confirm && isSeen {
+		return nil, err
+	}
 	change := model.SettingsChange{FarmSettings: records.FarmSettings{Version: latest.Version + 1, Text: next.Text()}, By: c.Who.Name, Note: req.Note}
 	if err = model.ErrConflict; isSeen {
 		err = k.AddSettings(c.Context(), k.farm.ID, change)
