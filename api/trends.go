@@ -23,6 +23,8 @@ type TrendRow struct {
 	// It is left out if some of the step was Imported.
 	Count    int  `json:"count,omitempty"`
 	Imported bool `json:"imported,omitempty"`
+	// Remove, in an import, takes away the imported value if that has this Mean. A row with no Mean takes away any.
+	Remove bool `json:"remove,omitempty"`
 }
 
 // TrendCauses names the ten-minute rows of its farm from which an alert's value is calculated.
@@ -42,7 +44,7 @@ type TrendImport struct {
 	Rows []TrendRow `json:"rows"`
 }
 
-// TrendsImported counts the rows of an import that were stored, and those that were not since windsnap has its own.
+// TrendsImported counts the rows of an import that were stored, and those that were not since windsnap has its own or, in a removal, has no such value.
 type TrendsImported struct {
 	Stored   int `json:"stored"`
 	Measured int `json:"measured"`

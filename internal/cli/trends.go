@@ -75,7 +75,9 @@ func trendsImport() *cobra.Command {
 		done, err := job.Store(s.Ctx, s.ImportTrends)
 		return s.show(done, err, func() {
 			s.say("%s %s.", map[bool]string{false: "Imported", true: "Removed"}[job.Remove], api.Count(done.Stored, "value"))
-			if done.Measured > 0 {
+			if done.Measured > 0 && job.Remove {
+				s.say("Left %s that these files had not added.", api.Count(done.Measured, "value"))
+			} else if done.Measured > 0 {
 				s.say("Left %s as windsnap has measured them.", api.Count(done.Measured, "value"))
 			}
 		})

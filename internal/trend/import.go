@@ -18,6 +18,8 @@ type Value struct {
 	Period Period
 	Scale  Scale
 	Stat
+	// Removes takes away an imported value with this Mean, in place of storing it.
+	Removes bool
 	// Former is the sensor's earlier ids. What has been imported under those is replaced too.
 	Former []catalog.Sensor
 }
@@ -118,6 +120,7 @@ func (im *Importer) Value(r *api.TrendRow) (Value, error) {
 		}
 		return *v
 	}
+	v.Removes = r.Remove
 	kind, hz := &im.cat.Kinds[sensor.Kind], im.cat.Hz(turbine, sensor.Kind)
 	if kind.OnChange {
 		hz = 1

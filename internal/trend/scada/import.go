@@ -94,9 +94,7 @@ func (job *Import) Store(ctx context.Context, send func(context.Context, []api.T
 		if n := len(waiting); n == api.MaxImportedRows || n > 1000 && time.Duration(r.Time-waiting[0].Time).Abs() > longest {
 			err = flush()
 		}
-		if job.Remove {
-			r.Mean = nil
-		}
+		r.Remove = job.Remove
 		waiting = append(waiting, r)
 		return err
 	}

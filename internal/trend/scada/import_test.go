@@ -89,7 +89,7 @@ func TestOneLineThatPutsTheRestInDoubtRefusesAFile(t *testing.T) {
 
 func TestRemovingTakesAValueThatABadOneContradicts(t *testing.T) {
 	_, rows, err := imported(t, Import{Remove: true}, "time,turbine,power\n2024-03-04 00:00,1,-9999\n2024-03-04 00:00,1,5\n")
-	if err != nil || len(rows) != 1 || rows[0].Mean != nil {
+	if err != nil || len(rows) != 2 || !rows[0].Remove || !rows[1].Remove || *rows[0].Mean == *rows[1].Mean {
 		t.Errorf("got %v, %v", rows, err)
 	}
 }

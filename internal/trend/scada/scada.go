@@ -1,12 +1,14 @@
 // Package scada reads the ten-minute values that a site's SCADA system has exported as CSV, or that windsnap has.
-// It takes about four bytes of memory for each value.
+// It takes about ten bytes of memory for each value.
 package scada
 
 import (
 	"cmp"
 	"errors"
+	"fmt"
 	"io"
 	"math"
+	"slices"
 	"strconv"
 
 	"github.com/windsnap/windsnap/api"
@@ -59,6 +61,7 @@ type File struct {
 	table     *csvfile.Reader
 	clock     *csvfile.Clock
 	lineClock *csvfile.Clock               // The current line's.
+	lacksTime bool                         // That line's could not be read.
 	clocks    map[[3]string]*csvfile.Clock // By farm, turbine and sensor, since each has autumn's repeated hour in its own order.
 	cat       *catalog.Catalog
 	names     *catalog.Names
@@ -86,8 +89,12 @@ func Open(in io.Reader, cat *catalog.Catalog, o Options) (*File, error) {
 // If a later line contradicts one, neither stands: visit gets it again, as a row with no mean.
 func (f *File) Each(visit func(api.TrendRow, trend.Value) error) error {
 	periods := times{}
+	var err error
 	for f.table.Next() || f.table.Err() != nil {
-		err := f.table.Err()
+		if err != nil && f.lacksTime && f.table.FollowsHead() {
+			return anotherHead(err)
+		}
+		err, f.lacksTime = f.table.Err(), false
 		if f.table.Resume(); err == nil {
 			err = f.line(periods, visit)
 		}
@@ -104,7 +111,9 @@ func (f *File) Each(visit func(api.TrendRow, trend.Value) error) error {
 // line visits the current line's sound values. It returns the first odd fault, unless there is a worse one.
 func (f *File) line(periods times, visit func(api.TrendRow, trend.Value) error) (odd error) {
 	place, err := f.place()
-	if err != nil {
+	if f.lacksTime && isOdd(err) && slices.ContainsFunc(f.sensors, f.hasWord) {
+		return anotherHead(err)
+	} else if err != nil {
 		return err
 	}
 	periods[trend.PeriodOf(sample.Time(place.Time))] = true
@@ -122,6 +131,16 @@ func (f *File) line(periods times, visit func(api.TrendRow, trend.Value) error) 
 	return odd
 }
 
+// anotherHead refuses a file for a line that may begin other columns, units or another zone.
+func anotherHead(fault error) error {
+	return fmt.Errorf("%s. If another export begins there, import it as a file of its own", fault.Error())
+}
+
+func (f *File) hasWord(s sensor) bool {
+	_, err := f.table.Number(s.columns[mean])
+	return err != nil
+}
+
 // place reads the time, farm and turbine of the current line.
 func (f *File) place() (row api.TrendRow, err error) {
 	name := f.options.Turbine
@@ -135,7 +154,7 @@ func (f *File) place() (row api.TrendRow, err error) {
 	f.lineClock = f.clocks[key]
 	exact, err := f.lineClock.Time()
 	at := trend.PeriodOf(exact + trend.Step/2).Start()
-	switch {
+	switch f.lacksTime = err != nil; {
 	case err != nil:
 		return row, err
 	case !f.clock.Absolute:
@@ -202,6 +221,9 @@ func (f *File) value(row api.TrendRow, s *sensor) (none api.TrendRow, v trend.Va
 			continue
 		}
 		number, err := f.table.Number(s.columns[stat])
+		if f.table.MayBeCut(s.columns[stat]) {
+			err = f.table.Oddf(s.columns[stat], "the line ends here, so this may be cut short")
+		}
 		if err != nil {
 			if isGood, unknown := f.table.IsGood(s.qualities); !isGood && unknown == nil { // A historian writes why in its place.
 				return none, v, nil

@@ -1,24 +1,39 @@
 package scada
 
 import (
+	"cmp"
 	"hash/maphash"
 	"math"
+	"slices"
 
 	"github.com/windsnap/windsnap/internal/sample"
 	"github.com/windsnap/windsnap/internal/trend"
 )
 
-// Seen has a checksum of each value that some files have given, or zero.
-type Seen map[sensorsDay]*[trend.Day]uint32
+// Seen has a checksum of each value that some files have given. Its size goes by the values, however far apart they lie.
+type Seen map[sensorsWeeks][]seenValue // By rising period.
 
-type sensorsDay struct {
+type sensorsWeeks struct {
 	farm, sensor int
 	group        sample.Group
-	day          trend.Period
+	fortnight    trend.Period
 }
 
-func dayOf(farm int, v trend.Value) sensorsDay {
-	return sensorsDay{farm, v.Sensor, v.Group, v.Period / trend.Day}
+type seenValue struct {
+	period trend.Period
+	sum    uint32
+}
+
+// sumOf returns where a value's checksum is, which is zero if it is new.
+func (s Seen) sumOf(farm int, v trend.Value) *uint32 {
+	weeks := sensorsWeeks{farm, v.Sensor, v.Group, v.Period / (14 * trend.Day)}
+	list := s[weeks]
+	i, found := slices.BinarySearchFunc(list, v.Period, func(e seenValue, p trend.Period) int { return cmp.Compare(e.period, p) })
+	if !found {
+		list = slices.Insert(list, i, seenValue{period: v.Period})
+		s[weeks] = list
+	}
+	return &list[i].sum
 }
 
 var seed = maphash.MakeSeed()
@@ -42,19 +57,17 @@ const (
 // These are no checksums, since those are odd.
 const inDispute, wasInDispute = 2, 4
 
-// add compares the numbers only if it is to check them.
+// add takes a contradiction for a new value if it is not to check them.
 func (s Seen) add(farm int, v trend.Value, check bool) news {
-	day := dayOf(farm, v)
-	if s[day] == nil {
-		s[day] = new([trend.Day]uint32)
-	}
-	sum, before := checksum(v), &s[day][v.Period%trend.Day]
+	sum, before := checksum(v), s.sumOf(farm, v)
 	switch {
 	case *before == 0:
 		*before = sum
 		return first
-	case *before == sum || !check:
+	case *before == sum:
 		return repeat
+	case !check:
+		return first
 	case *before == wasInDispute:
 		return dropped
 	case *before == inDispute:
@@ -67,10 +80,10 @@ func (s Seen) add(farm int, v trend.Value, check bool) news {
 // forget makes ready to read the same files again. No value that was in dispute will then be visited, or make its line odd.
 // It reports whether there is any.
 func (s Seen) forget() (hasDisputes bool) {
-	for _, day := range s {
-		for i, sum := range day {
-			if day[i] = 0; sum == inDispute || sum == wasInDispute {
-				day[i], hasDisputes = wasInDispute, true
+	for _, list := range s {
+		for i, was := range list {
+			if list[i].sum = 0; was.sum == inDispute || was.sum == wasInDispute {
+				list[i].sum, hasDisputes = wasInDispute, true
 			}
 		}
 	}

@@ -9,7 +9,7 @@ import (
 )
 
 // WithImported returns the rows that have some imported values in place of earlier ones, and counts those that it has left
-// out since they were measured. A first row's version is in seconds, so any that a farm makes counts in its place.
+// as they were, since they were measured or were not the ones to remove. A first row's version is in seconds, so any that a farm makes counts in its place.
 func (s *Store) WithImported(ctx context.Context, farm int, values []trend.Value) (rows []trend.Row, measured int, err error) {
 	im := importing{stored: map[trend.Cell][]trend.Encoded{}, places: map[rowPlace]int{}}
 	for _, cell := range trend.CellsOf(values) {
@@ -18,7 +18,7 @@ func (s *Store) WithImported(ctx context.Context, farm int, values []trend.Value
 		}
 	}
 	for i := range values {
-		if im.put(&values[i]) {
+		if v := &values[i]; v.Removes && !im.remove(v) || !v.Removes && im.put(v) {
 			measured++
 		}
 	}
@@ -45,11 +45,27 @@ func (im *importing) put(v *trend.Value) (isMeasured bool) {
 		case had.Count > 0 && !had.Imported:
 			isMeasured = true
 		case had.Count > 0 || sensor.Kind == v.Group.Kind && !isMeasured:
-			row.Stats = append(row.Stats, make([]trend.Stat, max(0, sensor.Index+1-len(row.Stats)))...)
-			row.Stats[sensor.Index], row.Version = v.Stat, max(row.Base+1, uint64(sample.Now()/sample.Second))
+			set(row, sensor.Index, v.Stat)
 		}
 	}
 	return isMeasured
+}
+
+// remove reports whether the value had been imported, under any of its sensor's ids.
+func (im *importing) remove(v *trend.Value) (was bool) {
+	for _, sensor := range v.Sensors() {
+		row := im.row(rowPlace{trend.Cell{Period: v.Period, Kind: sensor.Kind}, v.Group.Turbine}, v.Scale)
+		if had := row.Stat(sensor.Index); had.Count > 0 && had.Imported && had.Mean == v.Mean {
+			set(row, sensor.Index, trend.Stat{})
+			was = true
+		}
+	}
+	return was
+}
+
+func set(row *trend.Row, sensor int, stat trend.Stat) {
+	row.Stats = append(row.Stats, make([]trend.Stat, max(0, sensor+1-len(row.Stats)))...)
+	row.Stats[sensor], row.Version = stat, max(row.Base+1, uint64(sample.Now()/sample.Second))
 }
 
 func (im *importing) row(at rowPlace, scale trend.Scale) *trend.Row {

@@ -63,7 +63,7 @@ func (s Server) valuesOf(cat *catalog.Catalog, rows []api.TrendRow) (map[int][]t
 			err = fmt.Errorf(`trends are kept for %d days, which "windsnap trends keep" changes`, days)
 		case r.Unit != "" && !lang.SameUnit(r.Unit, cat.Kinds[v.Group.Kind].Unit):
 			err = fmt.Errorf("it is in %.20q, and the catalogue has %q", r.Unit, cat.Kinds[v.Group.Kind].Unit)
-		default:
+		case !r.Remove: // An earlier release may have stored one.
 			err = trend.Impossible(r, &cat.Kinds[v.Group.Kind])
 		}
 		if err != nil {

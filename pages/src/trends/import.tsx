@@ -120,7 +120,7 @@ export function ImportPage({ catalog, farm }: { catalog: Catalog; farm: CatalogF
         <Problem error={problem ? new Error(onPage(problem)) : storing.error} />
         {done ? (
           <p role="status">
-            <b>{options.remove ? "Removed" : "Imported"} {count(done.stored, "value")}.</b> {done.measured > 0 && `Left ${count(done.measured, "value")} as windsnap has measured them. `}<a href={drawn}>Show in Trends</a>
+            <b>{options.remove ? "Removed" : "Imported"} {count(done.stored, "value")}.</b> {done.measured > 0 && `Left ${count(done.measured, "value")} ${options.remove ? "that this file had not added" : "as windsnap has measured them"}. `}<a href={drawn}>Show in Trends</a>
           </p>
         ) : sound && (
           <div class="buttons">

@@ -1,0 +1,79 @@
+package scada
+
+import (
+	"fmt"
+	"runtime"
+	"strings"
+	"testing"
+
+	"github.com/windsnap/windsnap/internal/trend"
+)
+
+func TestMemoryGoesByTheValuesHoweverFarApartTheyLie(t *testing.T) {
+	const sensors, values = 100, 700
+	held := func() int64 {
+		var stats runtime.MemStats
+		runtime.GC()
+		runtime.ReadMemStats(&stats)
+		return int64(stats.HeapAlloc)
+	}
+	for _, step := range []trend.Period{1, -1, trend.Day} {
+		seen, before := Seen{}, held()
+		for i := range sensors * values {
+			if seen.add(1, trend.Value{Sensor: i % sensors, Period: 1e6 + step*trend.Period(i/sensors)}, true) != first {
+				t.Fatalf("value %d is not new", i)
+			}
+		}
+		if each := (held() - before) / (sensors * values); each > 30 {
+			t.Errorf("%d periods apart, a value takes %d bytes", step, each)
+		}
+		runtime.KeepAlive(seen)
+	}
+}
+
+func TestWhatMayBeginAnotherExportRefusesTheFile(t *testing.T) {
+	for _, head := range []string{
+		"time,turbine,wind speed,power", "time,turbine,power (MW),wind speed", "time (UTC+2),turbine,power,wind speed", "time,turbine,wind speed",
+		"Zone: UTC+2\ntime,turbine,power,wind speed",
+	} {
+		_, rows, err := imported(t, Import{}, goodLines(200)+head+"\n2024-03-06 00:00:00,1,5,7\n")
+		if err == nil || len(rows) > 0 || !strings.Contains(err.Error(), "line 202") || !strings.Contains(err.Error(), "file of its own") {
+			t.Errorf("%q: %d values are stored, and it says %v", head, len(rows), err)
+		}
+	}
+	if _, rows, err := imported(t, Import{}, goodLines(200)+"time,turbine,power,wind speed\n2024-03-06 00:00:00,1,5,7\n"); err != nil || len(rows) != 402 {
+		t.Errorf("with the same header again, %d values are stored: %v", len(rows), err)
+	}
+}
+
+func TestAStrayQuoteInAnyColumnRefusesTheFile(t *testing.T) {
+	for opens := range 4 {
+		for closes := range 4 {
+			for _, apart := range []int{1, 50} {
+				lines := strings.Split(goodLines(400), "\n")
+				quote := func(line, column int, format string) {
+					cells := strings.Split(lines[line], ",")
+					cells[column] = fmt.Sprintf(format, cells[column])
+					lines[line] = strings.Join(cells, ",")
+				}
+				quote(300, opens, `"%s`)
+				quote(300+apart, closes, `"%s"`)
+				if _, rows, err := imported(t, Import{}, strings.Join(lines, "\n")); err == nil || !strings.Contains(err.Error(), "line 301: a quote is opened") {
+					t.Errorf("from column %d to %d, %d lines on: %d values are stored, and it says %v", opens, closes, apart, len(rows), err)
+				}
+			}
+		}
+	}
+}
+
+func TestTheLastNumberOfALineThatIsCutShortIsLeftOut(t *testing.T) {
+	file, rows, err := imported(t, Import{}, goodLines(200)+"2024-03-06 00:00:00,1,15\n")
+	if err != nil || len(rows) != 400 || !strings.Contains(fmt.Sprint(file.Odd), "cut short") {
+		t.Errorf("%d values are stored, and it says %q, %v", len(rows), file.Odd, err)
+	}
+	// This writer leaves off the empty cells at a line's end.
+	file, rows, err = imported(t, Import{}, strings.Replace(goodLines(200), ",7\n", "\n", 20))
+	if err != nil || len(rows) != 380 || file.Odd != nil {
+		t.Errorf("%d values are stored, and it says %q, %v", len(rows), file.Odd, err)
+	}
+}
