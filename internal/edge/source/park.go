@@ -1,6 +1,7 @@
 package source
 
 import (
+	"github.com/windsnap/windsnap/internal/edge/series"
 	"github.com/windsnap/windsnap/internal/edge/state"
 	"github.com/windsnap/windsnap/internal/sample"
 )
@@ -28,6 +29,15 @@ func (c *channel) tendParked(now sample.Time, goOn bool) {
 	if c.parked.Feed().Through() == c.feed.Through() {
 		c.parked = nil
 		c.tendParked(now, goOn)
+	}
+}
+
+// unpark drops the parked frontier, if there is one. An empty push has the tasks that were waiting fetch what it had yet to give.
+// Without that, they would take the next one to be parked for the same.
+func (c *channel) unpark() {
+	if c.parked != nil {
+		c.parked = nil
+		c.push(&series.Stretch{Span: sample.Span{From: c.feed.Through(), To: c.feed.Through()}}, AllButSilence, Only)
 	}
 }
 

@@ -94,8 +94,8 @@ func (r *repair) note(late *state.Late) {
 	if late.Stray { // It counts as heard when it arrived, which may be at any time up to now.
 		r.addElsewhere(sample.Span{From: late.Span.From, To: max(late.Span.To, sample.Now())})
 	}
-	if late.Stray || late.Lost { // Tasks that were waiting fetch the span.
-		r.parked = nil
+	if late.Stray || late.Lost {
+		r.unpark()
 	}
 	if late.Stray || late.Lost || late.Span.From < r.changedThrough || r.changed.Meets(late.Span) {
 		r.carryFrom, r.needsCarry = min(r.carryFrom, late.Span.From), true
