@@ -28,6 +28,7 @@ import (
 	"github.com/windsnap/windsnap/internal/edge/program"
 	"github.com/windsnap/windsnap/internal/edge/receivers"
 	"github.com/windsnap/windsnap/internal/edge/sched"
+	"github.com/windsnap/windsnap/internal/edge/series"
 	"github.com/windsnap/windsnap/internal/edge/source"
 	"github.com/windsnap/windsnap/internal/edge/trending"
 	"github.com/windsnap/windsnap/internal/edge/updater"
@@ -155,7 +156,7 @@ func start(opts Options, own *farmSettings) (*Edge, error) {
 	fs := e.opts.FS
 	logOptions := log.Options{
 		FS: fs, Dir: fs.PathJoin(set.Data, datadir.Log), Log: opts.Log, Synced: func(through log.Stamp) { e.keeper.Synced(through) },
-		Budget: budget(set.HoldMB, defaultHoldMB), Grows: set.HoldMB == nil, PinBudget: budget(set.OutboxMB, defaultOutboxMB),
+		Budget: budget(set.HoldMB, defaultHoldMB), Grows: set.HoldMB == nil, PinBudget: budget(set.OutboxMB, defaultOutboxMB), Abridge: series.Abridge,
 	}
 	if err := e.upgradeFiles(logOptions); err != nil {
 		return nil, fmt.Errorf("upgrade the data folder: %w", err)

@@ -185,14 +185,25 @@ func (b *Builder) Reset() {
 }
 
 func (b *Builder) continuedBy(r *Run) (step Time, ok bool) {
-	l := &b.last
-	if l.Count == 0 || l.Times != nil || r.Times != nil || l.Quality != nil || r.Quality != nil {
+	if b.last.Count == 0 || !b.last.isNumberedOnBy(r) {
 		return 0, false
 	}
-	step = r.Start - l.End()
-	return step, step > 0 && (l.Count == 1 || l.Step == step) && (r.Count == 1 || r.Step == step) &&
-		l.Kind == r.Kind && l.First == r.First && l.Sensors == r.Sensors && l.Wide == r.Wide &&
-		l.Incarnation == r.Incarnation && l.Offset == r.Offset && l.Seq+uint64(l.Count) == r.Seq
+	return b.last.stepTo(r)
+}
+
+// isNumberedOnBy reports whether another run has the next good samples of the same sensors.
+func (r *Run) isNumberedOnBy(next *Run) bool {
+	return r.Quality == nil && next.Quality == nil && r.Kind == next.Kind && r.First == next.First && r.Sensors == next.Sensors &&
+		r.Wide == next.Wide && r.Incarnation == next.Incarnation && r.Offset == next.Offset && r.Seq+uint64(r.Count) == next.Seq
+}
+
+// stepTo returns the step between all rows of two runs, if they have just one.
+func (r *Run) stepTo(next *Run) (step Time, isEven bool) {
+	if r.Times != nil || next.Times != nil {
+		return 0, false
+	}
+	step = next.Start - r.End()
+	return step, step > 0 && (r.Count == 1 || r.Step == step) && (next.Count == 1 || next.Step == step)
 }
 
 // Bytes returns the encoded runs.

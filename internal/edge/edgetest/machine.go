@@ -17,6 +17,7 @@ import (
 	"github.com/windsnap/windsnap/internal/edge/mesh"
 	"github.com/windsnap/windsnap/internal/edge/presence"
 	"github.com/windsnap/windsnap/internal/edge/sched"
+	"github.com/windsnap/windsnap/internal/edge/series"
 	"github.com/windsnap/windsnap/internal/edge/state"
 	"github.com/windsnap/windsnap/internal/net/trust"
 	"github.com/windsnap/windsnap/internal/testbed/memnet"
@@ -63,7 +64,7 @@ func NewMachineWithBudget(t *testing.T, world *memnet.World, name string, disk *
 	var err error
 	m.Log, err = log.Open(log.Options{
 		FS: errorfs.Wrap(disk, errorfs.InjectorFunc(m.delaySync)), Dir: "log", Budget: budget, PinBudget: 1 << 30, Log: quiet,
-		Synced: func(through log.Stamp) { m.Keeper.Synced(through) },
+		Synced: func(through log.Stamp) { m.Keeper.Synced(through) }, Abridge: series.Abridge,
 	})
 	if err != nil {
 		t.Fatal(err)

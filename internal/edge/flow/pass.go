@@ -211,14 +211,20 @@ func (own *ride) legFor(ctx context.Context, input int, span sample.Span) (chose
 			return l
 		}
 	}
+	rate := state.Rate(own.spec.catalog, own.spec.farm, one.id.Group)
 	l := &leg{number: math.MaxUint64, class: class, span: span, came: make(chan struct{})}
 	if class > sched.Live {
-		l.span = one.widen(span, strideOf(state.Rate(own.spec.catalog, own.spec.farm, one.id.Group)).usual)
+		l.span = one.widen(span, strideOf(rate).usual)
 	}
 	one.legs = append(one.legs, l)
 	ctx, l.job = sched.NewJob(sched.Like(r.ctx, ctx))
 	sensors := own.spec.catalog.Kinds[one.id.Kind].Count
-	r.work.Go(func() { r.fetchLeg(ctx, one.pass, one.id, l, sensors) })
+	weight := source.Weight(rate, l.span)
+	r.work.Go(func() {
+		ctx, leave := sched.Hold(ctx, weight)
+		defer leave()
+		r.fetchLeg(ctx, one.pass, one.id, l, sensors)
+	})
 	return l
 }
 

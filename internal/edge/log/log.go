@@ -59,6 +59,8 @@ type Options struct {
 	Log   *slog.Logger
 	// Synced, if set, is told whenever more has been synced. It must be quick. It may call the log.
 	Synced func(through Stamp)
+	// Abridge, if set, returns as much of an entry's data as shows which sensors it has.
+	Abridge func(*Entry) []byte
 }
 
 // Log is one edge's log.

@@ -17,5 +17,7 @@
 //   - Each of the lower three has a least share, which it gets whatever else waits.
 //   - A turn that outlasts a few slices is probably waiting for a disk. It lapses, and another begins if a processor is free.
 //
+// A read also needs room, in bytes, until it has let go of what it has read (room.go).
+//
 // queue.go decides all that, and reads no clock. No order of work can change an answer.
 package sched

@@ -33,6 +33,7 @@ type queue struct {
 	asked   uint64
 	waiting [Classes]line
 	held    []*Turn
+	rooms   rooms
 	// reserved has the latest, one for each processor at most, by rising end.
 	reserved []reservation
 	// behind is how many backlogs wait for the farm.
@@ -78,28 +79,32 @@ func (q *queue) reserve(who any) {
 	q.reserved = slices.Delete(q.reserved, 0, max(0, len(q.reserved)-q.cores))
 }
 
-func (q *queue) join(t *Turn) {
+func (q *queue) join(t *Turn) { q.joinLine(&q.waiting, t) }
+
+func (q *queue) joinLine(lines *[Classes]line, t *Turn) {
 	q.asked++
 	t.number, t.askedAt, t.need = q.asked, q.now, t.work.need(q.now)
-	heap.Push(&q.waiting[t.need.Class], t)
+	heap.Push(&lines[t.need.Class], t)
 }
 
 func (q *queue) withdraw(t *Turn) { heap.Remove(&q.waiting[t.need.Class], t.index) }
 
-// reorder moves up the turns whose work has been raised.
+// reorder moves up those whose work has been raised.
 func (q *queue) reorder() {
-	var raised []*Turn
-	for _, waiting := range q.waiting {
-		for _, t := range waiting {
-			if t.work.job != nil && t.work.need(t.askedAt).isBefore(t.need) {
-				raised = append(raised, t)
+	for _, lines := range [...]*[Classes]line{&q.waiting, &q.rooms.waiting} {
+		var raised []*Turn
+		for _, waiting := range lines {
+			for _, t := range waiting {
+				if t.work.job != nil && t.work.need(t.askedAt).isBefore(t.need) {
+					raised = append(raised, t)
+				}
 			}
 		}
-	}
-	for _, t := range raised {
-		q.withdraw(t)
-		t.need = t.work.need(t.askedAt)
-		heap.Push(&q.waiting[t.need.Class], t)
+		for _, t := range raised {
+			heap.Remove(&lines[t.need.Class], t.index)
+			t.need = t.work.need(t.askedAt)
+			heap.Push(&lines[t.need.Class], t)
+		}
 	}
 }
 

@@ -22,7 +22,8 @@ func New(cores int, crowd func() int) *Scheduler {
 	if crowd == nil {
 		crowd = func() int { return 0 }
 	}
-	return &Scheduler{crowd: crowd, queue: queue{cores: max(1, cores)}}
+	cores = max(1, cores)
+	return &Scheduler{crowd: crowd, queue: queue{cores: cores, rooms: rooms{size: cores * RoomPerCore}}}
 }
 
 // Usage returns each class's.
@@ -31,7 +32,7 @@ func (s *Scheduler) Usage() [Classes]Usage {
 	defer s.mu.Unlock()
 	usage := s.queue.usage
 	for class := range usage {
-		usage[class].Waiting = len(s.queue.waiting[class])
+		usage[class].Waiting = len(s.queue.waiting[class]) + len(s.queue.rooms.waiting[class])
 	}
 	return usage
 }
@@ -57,6 +58,9 @@ func (s *Scheduler) step(change func(*queue)) {
 	for t := s.queue.next(); t != nil; t = s.queue.next() {
 		t.given <- struct{}{}
 	}
+	for t := s.queue.rooms.next(); t != nil; t = s.queue.rooms.next() {
+		t.given <- struct{}{}
+	}
 	if !s.isWatching && s.queue.hasWaiting() {
 		s.isWatching = true
 		time.AfterFunc(lapse, func() { s.step(func(*queue) { s.isWatching = false }) })
@@ -74,6 +78,7 @@ type Turn struct {
 	index             int
 	askedAt, began    time.Time
 	isOwed, isLooking bool
+	bytes             int // If it is for room, and not to compute.
 }
 
 // Take waits for a turn, which the caller must Leave. It fails if ctx ends first.

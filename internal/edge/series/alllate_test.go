@@ -31,7 +31,7 @@ func TestTheQuickTimingOfABacklogIsThatOfTheLongWay(t *testing.T) {
 		}
 		from := start + sample.Second + upTo(10*sample.Second)
 		span := sample.Span{From: from, To: from + 1 + upTo(8*sample.Second)}
-		chain := &new(room).chainsIn(entries, shape, span, false)[0]
+		chain := &new(room).chainsIn(entries, shape, span)[0]
 		if chain.allProved(span) {
 			if proved++; gather(entries, shape).timings(span) != nil {
 				t.Fatalf("seed %d: it has caveats", seed)

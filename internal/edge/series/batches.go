@@ -130,7 +130,7 @@ func (list batches) join(span sample.Span) []byte {
 	if count == 1 && only.span.Clip(span) == only.span {
 		return only.runs
 	}
-	var joined sample.Builder
+	var joined sample.Weaver
 	for i := range list {
 		if list[i].span.Clip(span).Empty() {
 			continue

@@ -17,11 +17,15 @@ import (
 // is set: then a span read in parts has the same samples as one read whole.
 // The stretch may share memory with the entries.
 func Read(entries []log.Entry, shape Shape, span sample.Span, heard bool) Stretch {
+	var untimely []cell
+	if heard && !shape.OnChange {
+		untimely, entries = untimelyIn(entries, shape, span), bearingOn(entries, Around(shape, span))
+	}
 	own := roomFor(samplesIn(entries))
 	defer own.leave()
-	chains := own.chainsIn(entries, shape, span, heard)
+	chains := own.chainsIn(entries, shape, span)
 	if len(chains) == 0 {
-		return readAny(entries, shape, span, heard)
+		return readAny(entries, shape, span, heard, untimely...)
 	}
 	var parts []Stretch
 	rest, context := span, sample.Span{From: -sample.Forever}
@@ -29,22 +33,36 @@ func Read(entries []log.Entry, shape Shape, span sample.Span, heard bool) Stretc
 		known := chains[i].known
 		if before := (sample.Span{From: rest.From, To: known.From}); !before.Empty() {
 			context.To = known.From + shape.margin()
-			parts = append(parts, readBetween(entries, shape, before, context, heard))
+			parts = append(parts, readAny(bearingOn(entries, context), shape, before, heard, untimely...))
 		}
+		chains[i].untimely = untimely
 		parts = append(parts, chains[i].readIn(own, known, heard))
 		rest.From, context = known.To, sample.Span{From: known.To - shape.paceShown(), To: sample.Forever}
 	}
 	if !rest.Empty() {
-		parts = append(parts, readBetween(entries, shape, rest, context, heard))
+		parts = append(parts, readAny(bearingOn(entries, context), shape, rest, heard, untimely...))
 	}
 	return joined(parts)
 }
 
-// readAny is Read, with no short cut.
-func readAny(entries []log.Entry, shape Shape, span sample.Span, heard bool) Stretch {
+// bearingOn leaves out the plain field entries that lie outside a span.
+func bearingOn(entries []log.Entry, context sample.Span) []log.Entry {
+	return slices.DeleteFunc(slices.Clone(entries), func(e log.Entry) bool {
+		return e.Form == log.Field && e.Flags == 0 && e.Span.Clip(context).Empty()
+	})
+}
+
+// readAny is Read, with no short cut. It takes the hearings of entries that have been left out.
+func readAny(entries []log.Entry, shape Shape, span sample.Span, heard bool, untimely ...cell) Stretch {
 	room := roomFor(samplesIn(entries))
 	defer room.leave()
-	return room.gather(entries, shape).read(span, heard)
+	g := room.gather(entries, shape)
+	for i := range untimely {
+		if c := &untimely[i]; span.Has(c.at) {
+			g.hearUntimely(int(c.sensor), c.at)
+		}
+	}
+	return g.read(span, heard)
 }
 
 // Around returns the span whose entries bear on a span.
@@ -210,7 +228,7 @@ func (g *group) addField(e *log.Entry) sample.Time {
 			if !r.IsSample() {
 				continue
 			}
-			if at := heardAt(r.Farm(), e.Arrived); r.isHeard() && !r.lags() && (at < r.Farm() || at > r.Farm() && r.Mode != Last) {
+			if at, isHeard := r.heardUntimely(e.Arrived); isHeard {
 				g.hearUntimely(int(r.Sensor), at)
 			}
 			if g.shape.OnChange {

@@ -84,15 +84,8 @@ func (g *group) hearUntimely(sensor int, at sample.Time) {
 }
 
 func (g *group) hearUntimelyBatch(b *batch) {
-	if isTimely(b.span, b.arrived) {
-		return
-	}
-	for r := range sample.Runs(b.runs) {
-		for _, t := range [...]sample.Time{r.Start, r.Time(r.Count - 1)} {
-			for s, at := r.First, heardAt(t, b.arrived); s < r.First+r.Sensors && at != t; s++ {
-				g.hearUntimely(s, at)
-			}
-		}
+	if !isTimely(b.span, b.arrived) {
+		eachUntimely(b.runs, b.arrived, g.hearUntimely)
 	}
 }
 

@@ -21,7 +21,7 @@ func TestNoProofReachesBackToTimesThatWereShownTwice(t *testing.T) {
 	proved := 0
 	for from := 5 * second; from < 8*second; from += 50 * ms {
 		span := between(from, 19*second)
-		for _, chain := range new(room).chainsIn(s.entries, s.shape, span, false) {
+		for _, chain := range new(room).chainsIn(s.entries, s.shape, span) {
 			if !chain.allProved(chain.known) {
 				continue
 			}

@@ -35,6 +35,8 @@ type steady struct {
 	// others, if set, gives all the entries around, which may show more of their clock than the chain does.
 	others func() *group
 	around []log.Entry // Those entries.
+	// untimely has the hearings of any entries, at other times than their samples'.
+	untimely []cell
 	// wide stays set once a value has needed a float64, since the codec starts afresh at each change of width.
 	wide       bool
 	hadCaveats bool // In the last span that was read.
@@ -48,11 +50,10 @@ func (shape Shape) margin() sample.Time { return longestStep(shape.Period) + Nud
 
 // chainsIn returns the chains that lie in a span, by rising time, each with known cut down to what no other entry bears on.
 // Unless one has all of the span, it leaves out those that are too short to show their sensors' pace.
-func (r *room) chainsIn(entries []log.Entry, shape Shape, span sample.Span, heard bool) (chains []steady) {
+func (r *room) chainsIn(entries []log.Entry, shape Shape, span sample.Span) (chains []steady) {
 	margin := shape.margin()
 	near := distinct(entries, shape.Kind, func(e *log.Entry) bool {
-		touches := e.Span.From < span.To+margin && e.Span.To >= span.From-margin
-		return touches || heard && mayBeHeardIn(e, span)
+		return e.Span.From < span.To+margin && e.Span.To >= span.From-margin
 	})
 	size := 0
 	for _, e := range near {
@@ -67,11 +68,9 @@ func (r *room) chainsIn(entries []log.Entry, shape Shape, span sample.Span, hear
 		if _, extends := current.add(partOf(e)); !extends && !before.known.Empty() {
 			chains = append(chains, before)
 		}
-		if !heard {
-			current.outside.arrived = 0
-		}
+		current.outside.arrived = 0 // Read finds the hearings of the entries outside.
 		for i := range chains {
-			chains[i].endBefore(e, heard)
+			chains[i].known.To = min(chains[i].known.To, e.Span.From-margin)
 		}
 	}
 	chains = append(chains, current)
@@ -83,23 +82,6 @@ func (r *room) chainsIn(entries []log.Entry, shape Shape, span sample.Span, hear
 
 // paceShown is a time within which a chain has all the steps that its sensors' pace is judged from.
 func (shape Shape) paceShown() sample.Time { return (paceSteps + 2) * shape.margin() }
-
-// endBefore keeps a chain that has ended clear of a later entry.
-func (s *steady) endBefore(e *log.Entry, heard bool) {
-	s.known.To = min(s.known.To, e.Span.From-s.shape.margin())
-	if heard {
-		s.known.To = min(s.known.To, e.Arrived-1)
-	}
-}
-
-// readBetween is Read for a span whose samples outside context are in chains, or have no bearing on it.
-func readBetween(entries []log.Entry, shape Shape, span, context sample.Span, heard bool) Stretch {
-	bearing := slices.DeleteFunc(slices.Clone(entries), func(e log.Entry) bool {
-		plain := e.Form == log.Field && e.Flags == 0
-		return plain && e.Span.Clip(context).Empty() && !mayBeHeardIn(&e, span)
-	})
-	return readAny(bearing, shape, span, heard)
-}
 
 func arrivalOf(e *log.Entry) *logged { return &logged{arrived: e.Arrived, entry: e.ID} }
 
@@ -249,7 +231,7 @@ func (s *steady) readIn(own *room, span sample.Span, heard bool) Stretch {
 	if s.guess != 0 {
 		out.Caveats = out.Caveats.Append(s.guess.caveat(0, s.shape.Sensors, span)).Joined()
 	}
-	if !heard || !slices.ContainsFunc(s.entries, func(e part) bool { return !isTimely(e.Span, e.Arrived) }) {
+	if !heard || !s.anyUntimely(span) {
 		return out
 	}
 	if !isFrame {
@@ -266,9 +248,14 @@ func (s *steady) readIn(own *room, span sample.Span, heard bool) Stretch {
 	return out
 }
 
+func (s *steady) anyUntimely(span sample.Span) bool {
+	return slices.ContainsFunc(s.entries, func(e part) bool { return !isTimely(e.Span, e.Arrived) }) ||
+		slices.ContainsFunc(s.untimely, func(c cell) bool { return span.Has(c.at) })
+}
+
 // hear puts what group.hearings gives in a room's frame for those.
 func (s *steady) hear(span sample.Span, own *room) {
-	own.hearings = own.hearings[:0]
+	own.hearings = append(own.hearings[:0], s.untimely...)
 	for _, e := range s.entries {
 		if !mayBeHeardIn(e.Entry, span) && e.Span.Clip(timelyFor(e.Arrived)).Clip(span).Empty() {
 			continue

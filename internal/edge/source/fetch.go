@@ -34,6 +34,11 @@ func (s *Stages) Fetch(ctx context.Context, g sample.Group, span sample.Span, he
 	if primary == "" {
 		return series.Stretch{}, ErrNotYet
 	}
+	ctx, leave := sched.Hold(ctx, Weight(s.table.Load().Rate(g), span))
+	defer leave()
+	if ctx.Err() != nil {
+		return series.Stretch{}, ctx.Err()
+	}
 	return s.fetch.Call(ctx, primary, fetchRequest{Group: g, Span: span, Heard: heard, Seen: seen, ForRecords: isForRecords(ctx)})
 }
 
@@ -50,7 +55,7 @@ func (s *Stages) answerFetch(ctx context.Context, request fetchRequest) (series.
 	}
 	s.feedFor(ctx, request.Group, request.Span.To)
 	span, c := request.Span, s.channel(request.Group)
-	if c == nil || !c.awaitSeen(ctx, request.Seen) {
+	if c == nil || !c.awaitSeenAside(ctx, request.Seen) {
 		return series.Stretch{}, ErrNotYet
 	}
 	c.lock()
@@ -156,6 +161,7 @@ func (c *channel) readOwn(ctx context.Context, had *found, span sample.Span, hea
 		slices.SortFunc(unheard, byStart)
 	}
 	c.addSigns(ctx, had, span)
+	noteWeight(ctx, had.Entries)
 	var stretch series.Stretch
 	sched.Do(ctx, func() { stretch = c.rates.Read(had.Entries, c.shape, span, heard) })
 	if len(stretch.Caveats) > 0 {
