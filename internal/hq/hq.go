@@ -214,8 +214,9 @@ func (h *HQ) write(ctx context.Context, b *archive.Batch) error {
 	if len(b.Set)+len(b.Delete)+len(b.Clear)+len(b.Drop)+len(b.Pieces)+len(b.Note) == 0 {
 		return nil
 	}
-	// The API's own records are sessions, and the audit log itself.
-	if slices.ContainsFunc(b.Set, func(p archive.Pair) bool { return index.Table(p.Key[0]) != index.Web }) {
+	// The API's own records are sessions, and the audit log itself. A file's parts change nothing until a case lists it.
+	unaudited := []index.Table{index.Web, index.Uploads, index.Files}
+	if slices.ContainsFunc(b.Set, func(p archive.Pair) bool { return !slices.Contains(unaudited, index.Table(p.Key[0])) }) {
 		for _, entry := range model.AuditOf(ctx) {
 			b.Set = append(b.Set, archive.Pair{Key: index.Web.Named(entry.Key), Value: entry.Value})
 		}

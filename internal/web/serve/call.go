@@ -57,10 +57,7 @@ func (s *Core) JSON(h Handler) http.Handler {
 		}
 		ctx, cancel := context.WithDeadline(c.Context(), deadline)
 		defer cancel()
-		c.Request = c.WithContext(s.withAudit(ctx, c))
-		if err := c.stillWanted(); err != nil {
-			return err
-		}
+		c.Request = c.WithContext(ctx)
 		answer, err := h(c)
 		if err != nil {
 			return err
@@ -91,7 +88,12 @@ func encode(answer any) (encoded, error) {
 func (s *Core) Stream(h func(c *Call) error) http.Handler {
 	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		c := &Call{Request: r, W: w, Who: CallerOf(r)}
-		switch err := h(c); {
+		c.Request = r.WithContext(s.withAudit(r.Context(), c))
+		err := c.mayBegin()
+		if err == nil {
+			err = h(c)
+		}
+		switch {
 		case err == nil:
 		case !c.Started:
 			s.Fail(w, r, err)

@@ -1,6 +1,7 @@
 package serve
 
 import (
+	"cmp"
 	"net/http"
 	"time"
 
@@ -24,6 +25,22 @@ func (c *Call) deadline() (time.Time, error) {
 	return latest, nil
 }
 
+// mayBegin refuses a change whose time to begin has passed. An upload that has begun may go on beyond that.
+func (c *Call) mayBegin() error {
+	if c.Method == http.MethodGet {
+		return nil
+	}
+	deadline, err := c.deadline()
+	if err == nil && time.Until(deadline) <= 0 {
+		return errTooLate()
+	}
+	return cmp.Or(err, c.stillWanted())
+}
+
+func errTooLate() error {
+	return Refusal(http.StatusPreconditionFailed, api.CodeOutdated, "the request came too late, or its sender had hung up, so nothing was done")
+}
+
 // stillWanted refuses a change that its sender has given up, as while this machine was frozen.
 func (c *Call) stillWanted() error {
 	if c.Method == http.MethodGet {
@@ -33,7 +50,7 @@ func (c *Call) stillWanted() error {
 	// The context's own timer may not have run yet.
 	deadline, hasDeadline := c.Context().Deadline()
 	if isAbandoned || hasDeadline && time.Until(deadline) <= 0 {
-		return Refusal(http.StatusPreconditionFailed, api.CodeOutdated, "the request came too late, or its sender had hung up, so nothing was done")
+		return errTooLate()
 	}
 	return nil
 }
