@@ -15,6 +15,8 @@ type Query struct {
 	Kinds   sample.Kinds
 	Span    sample.Span
 	Arrived bool // Also the entries that arrived in the span, whatever their own.
+	// Heard, if set beside Arrived, takes that span's place for arrivals. The entries that are wanted for no more are abridged.
+	Heard *sample.Span `cbor:",omitempty"`
 	// Bare leaves out the entries' data. That is still checked for damage.
 	Bare bool
 	// OnlyField leaves out batches.
@@ -137,7 +139,7 @@ func (l *Log) beginRead(q Query) *reading {
 
 func (r *reading) mayWant(s *segment, p *part) bool {
 	meets := slices.ContainsFunc(p.Spans, func(span sample.Span) bool { return meet(span, r.Span) })
-	if meets || r.Arrived && meet(p.Arrived, r.Span) {
+	if meets || r.Arrived && meet(p.Arrived, r.arrivals()) {
 		return true
 	}
 	if !p.Lasting.Meets(r.Kinds) || p.LastingSpan.From >= r.Span.To {
@@ -150,7 +152,7 @@ func (r *reading) mayWant(s *segment, p *part) bool {
 func (r *reading) wants(e *record) sample.Kinds {
 	switch {
 	case r.leavesOut(e.stamp, e.stamp), r.OnlyField && e.Form != Field:
-	case meet(e.extent(), r.Span), r.Arrived && r.Span.Has(e.Arrived):
+	case meet(e.extent(), r.Span), r.Arrived && r.arrivals().Has(e.Arrived):
 		return both(e.Kinds, r.Kinds)
 	case e.lasts() && e.Span.To <= r.Span.From:
 		return r.latest.inForce(e.stamp, e.Span.To, both(e.Kinds, r.Kinds))
@@ -193,6 +195,7 @@ func (r *reading) readSpan() error {
 func (r *reading) take(v *view, wanted []sample.Kinds) {
 	v.isBare = r.Bare
 	loaded, damaged := r.log.load(v, wanted)
+	r.abridge(loaded)
 	r.loaded = append(r.loaded, loaded)
 	r.damage.addDamage(v, damaged, r.carries)
 }
