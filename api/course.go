@@ -101,7 +101,9 @@ func (l Link) Words() string {
 func (a *Alert) Outcome() string {
 	var parts []string
 	if a.Worst != nil {
-		parts = append(parts, "worst "+a.ReadingOf(a.Worst.Value))
+		if parts = append(parts, "worst "+a.ReadingOf(a.Worst.Value)); len(a.Unread) > 0 {
+			parts[0] += " outside a gap in its input"
+		}
 	}
 	if a.Latest != nil && a.Active {
 		parts = append(parts, "latest "+a.ReadingOf(a.Latest.Value))

@@ -127,15 +127,15 @@ test("choosing a turbine on Events also searches for what has been typed", async
   assert.equal(new URL(page.url()).searchParams.get("code"), "2");
 });
 
-test("working through a search from a flood's row leaves none of the flood out", async () => {
+test("working through a search goes on from a flood's first alert to the rest of it", async () => {
   const { id } = await site.api("POST", "/rules", { name: "flood", text: "read gearbox bearing temp | alert if above 1 | snapshot only power | only turbines 1-2", confirm: true });
   const flood = await until("the flood", async () => (await alerts(`rule=${id}`)).length === 12 && alerts(`rule=${id}`));
   await page.goto(`${site.hq}/alerts?rule=${id}`);
   await page.getByRole("link", { name: "Flood of 12 alerts" }).click();
   await note().waitFor();
-  await page.keyboard.type("4n".repeat(13));
-  await see(/the search has no older alert/i);
-  assert.deepEqual((await alerts(`rule=${id}`)).map((a) => a.review?.verdict), flood.map(() => "test"));
+  assert.equal(new URL(page.url()).pathname, `/alerts/${flood.at(-1).id}`);
+  await page.keyboard.type("nn");
+  await isAt(flood[1]);
   await site.api("DELETE", `/rules/${id}`);
 });
 

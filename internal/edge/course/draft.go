@@ -31,6 +31,8 @@ type draft struct {
 	fresh        steps
 	members      map[int]records.TestedValue // The last value of each.
 	unread, away sample.Spans
+	// accounted is where some tested value held, or the farm has lost the input. In the rest of todo, the sources gave nothing good to test.
+	accounted sample.Spans
 }
 
 func newDraft(id records.AlertID, alert *state.Alert, was state.Following, cond *plan.Condition) *draft {
@@ -91,7 +93,7 @@ func (d *draft) plan(now sample.Time) {
 
 // see takes a tested value of the alert's key.
 func (d *draft) see(member int, t sample.Time, value float64) {
-	if !d.span.Has(t) {
+	if d.account(sample.Span{From: t - 1, To: t}); !d.span.Has(t) {
 		return
 	}
 	if t >= d.members[member].Time {
@@ -102,10 +104,30 @@ func (d *draft) see(member int, t sample.Time, value float64) {
 	}
 }
 
+func (d *draft) account(span sample.Span) {
+	span.To += d.holds()
+	if n := len(d.accounted) - 1; n >= 0 && d.accounted[n].From <= span.From && span.From <= d.accounted[n].To { // As nearly every value does.
+		d.accounted[n].To = max(d.accounted[n].To, span.To)
+		return
+	}
+	d.accounted.Put(span)
+}
+
+// untested returns where a worse value may lie because samples were missing or bad. A gate may have been closed instead.
+func (d *draft) untested() sample.Spans {
+	if !d.HasWorst(d.severity) || len(d.While) > 0 {
+		return nil
+	}
+	return d.todo.Minus(d.accounted)
+}
+
 // noteHole takes a hole in the input.
 func (d *draft) noteHole(hole series.Hole) {
 	if !series.LostByFarm(hole.Reason) {
 		return
+	}
+	if !hole.Span.Empty() {
+		d.account(hole.Span)
 	}
 	lacking := d.todo.Clip(hole.Span)
 	if d.unread = d.unread.Union(lacking); hole.Open {
@@ -142,7 +164,7 @@ func (d *draft) finish(reached sample.Time, seen uint64) (state.ReadCurve, bool)
 		c.Latest = old
 	}
 	hadRead := d.old.Unread.Holes(d.old.Span)
-	c.Unread = fewer(d.old.Unread.Minus(d.todo).Union(d.unread.Minus(hadRead)).Clip(c.Span))
+	c.Unread = fewer(d.old.Unread.Minus(d.todo).Union(d.unread.Minus(hadRead)).Union(d.untested()).Clip(c.Span))
 	return read, true
 }
 

@@ -39,7 +39,7 @@ type Curve struct {
 	// Worst is the value furthest beyond the alert's limit, if its test has one.
 	Worst  TestedValue `cbor:",omitzero"`
 	Latest TestedValue `cbor:",omitzero"`
-	// Unread is where the farm lacked input that its sources may have sent.
+	// Unread is where the farm lacked input that its sources may have sent, or had no good value to test.
 	Unread sample.Spans `cbor:",omitempty"`
 }
 

@@ -159,6 +159,46 @@ func (a *audit) checkLook(c *api.Course, own api.Picture, checked map[string]*re
 	}
 }
 
+// checkUnread holds that a curve lists each time in which there was nothing to test, and no other unless its farm has had a fault.
+// It returns the times whose values the farm may so have lacked.
+func (a *audit) checkUnread(c *api.Course, o *offline, unsure sample.Spans) (lacked sample.Spans) {
+	const mostListed = 8 // Beyond that, the oldest are joined.
+	holds := plan.StaleAfter(o.Condition.Read)
+	var listed, held sample.Spans
+	for _, key := range o.Members(len(o.Steps), c.Alert.Key) {
+		for _, p := range o.Tested(key) {
+			if !math.IsNaN(p.Value) {
+				held.Put(sample.Span{From: p.Time - 1, To: p.Time + holds})
+			}
+		}
+	}
+	hadFault := a.holdMB != nil || slices.ContainsFunc(a.faults, func(f fault) bool { return f.farm == c.Alert.Farm })
+	for i, unread := range c.Alert.Unread {
+		span := spanOf(unread)
+		listed.Put(span)
+		switch tested := held.Clip(span); {
+		case len(tested) == 0:
+		case hadFault:
+			lacked.Put(sample.Span{From: span.From, To: span.To + o.LookBack()})
+		case len(tested.Minus(stretched(unsure, holds))) > 0 && (i > 0 || len(c.Alert.Unread) < mostListed):
+			a.fail("course, unread: %s lacks %s, which had values, and its farm has had no fault", a.describe(c.Alert), a.relative(span))
+		}
+	}
+	if c.Alert.Worst != nil && len(o.While) == 0 {
+		for _, blank := range held.Union(stretched(listed, holds)).Union(stretched(unsure, holds)).Holes(spanOf(*c.Span)) {
+			a.fail("course, unread: %s had no value to test in %s, and lists only %+v", a.describe(c.Alert), a.relative(blank), c.Alert.Unread)
+		}
+	}
+	return lacked
+}
+
+func stretched(spans sample.Spans, by sample.Time) (out sample.Spans) {
+	for _, span := range spans {
+		out.Put(sample.Span{From: span.From, To: span.To + by})
+	}
+	return out
+}
+
 // checkCurve holds the points, the worst and latest values and the onset against the oracle's tested values.
 func (a *audit) checkCurve(c *api.Course, o *offline) {
 	alert, span, steps := c.Alert, spanOf(*c.Span), len(o.Steps)
@@ -178,12 +218,7 @@ func (a *audit) checkCurve(c *api.Course, o *offline) {
 			}
 		}
 	}
-	for _, unread := range alert.Unread {
-		unsure.Put(sample.Span{From: sample.Time(unread.After), To: sample.Time(unread.Through) + o.LookBack()})
-	}
-	if len(alert.Unread) > 0 && a.holdMB == nil && !slices.ContainsFunc(a.faults, func(f fault) bool { return f.farm == alert.Farm }) {
-		a.fail("course, unread: %s lacks %+v, and its farm has had no fault", a.describe(alert), alert.Unread)
-	}
+	unsure = unsure.Union(a.checkUnread(c, o, unsure.Union(lifeless)))
 	step := sample.Time(c.StepSeconds) * second
 	sent, given := map[sample.Time]api.CoursePoint{}, map[sample.Time]api.CoursePoint{}
 	var members [][]oracle.Point
