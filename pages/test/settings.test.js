@@ -34,3 +34,14 @@ test("a bundle has each edge's log", async () => {
   const zip = (await readFile(await download.path())).toString("latin1");
   for (const edge of [1, 2, 3]) assert.ok(zip.includes(`f1-edge-${edge}/log.txt`));
 });
+
+test("a budget that would erase samples is asked about", async () => {
+  await press("Change the settings…");
+  await dialog().getByLabel("Settings").fill("hold_mb = 1");
+  await press("Save");
+  await dialog().getByText("These budgets are in megabytes").waitFor();
+  assert.doesNotMatch((await site.api("GET", "/farms/1/settings")).text, /hold_mb/);
+  await dialog().getByLabel("Erase them").check();
+  await press("Save");
+  await card().locator("pre", { hasText: "hold_mb = 1" }).waitFor();
+});
