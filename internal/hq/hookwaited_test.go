@@ -6,15 +6,17 @@ import (
 	"time"
 
 	"github.com/windsnap/windsnap/internal/base/must"
+	"github.com/windsnap/windsnap/internal/snapshot/assemble"
 	"github.com/windsnap/windsnap/internal/web/model"
 )
 
 // raiseApart raises alerts that are no flood.
-func (c *onCall) raiseApart(n int) {
+func (c *onCall) raiseApart(n int) (alerts []*assemble.Scope) {
 	for range n {
-		c.raise(1)
+		alerts = append(alerts, c.raise(1)...)
 		c.f.wait(2 * time.Second)
 	}
+	return alerts
 }
 
 func TestAlertsThatWaitedOutAnOutageAreAllNamedAndAFloodStaysOneMessage(t *testing.T) {
@@ -34,7 +36,9 @@ func TestAlertsThatWaitedForTheHoursAreAllNamed(t *testing.T) {
 	inBubble(t, 3, 1, func(r *rig) {
 		now := time.Now().UTC()
 		c := r.onCall(model.Webhook{Hours: must.Get(model.ParseHours(now.Add(3*time.Minute).Format("15:04-")+now.Add(time.Hour).Format("15:04"), "UTC"))})
-		c.raiseApart(26)
+		alerts := c.raiseApart(26)
 		c.hears(3*time.Minute, "alert_raised 20, alert_raised 6")
+		c.change(alerts, recovery)
+		c.hears(5*time.Second, "alert_cleared 20, alert_cleared 6")
 	})
 }

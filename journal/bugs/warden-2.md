@@ -6,7 +6,7 @@
 
 **Cause.** All waiting events of a type were gathered as if they were a flood. A farm's own receivers did the same, and so did alerts that had waited for a webhook's hours.
 
-**Fix.** `notify.Load` decides for all three what shares a message: one flood, or else as much as can all be named. An alert that has waited to page goes by when it reached headquarters.
+**Fix.** `notify.Load` decides for all three what shares a message: one flood, or else as much as can all be named. An alert that has waited to page goes by when it reached headquarters, and so does its end.
 
 **Tests.** `TestAlertsThatWaitedOutAnOutageAreAllNamedAndAFloodStaysOneMessage`, `TestAlertsThatWaitedForTheHoursAreAllNamed`, and `TestAlertsThatWaitedOutAnOutageAreAllNamed` for a farm.
 

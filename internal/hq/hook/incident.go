@@ -115,8 +115,8 @@ func (c *Config) isDown(link *incident) (bool, error) {
 	return since.Value != nil && *since.Value == link.Since, err
 }
 
-// open tells of a new incident, whose alerts reached headquarters at some times.
-func (c *Config) open(b *archive.Batch, hook model.Webhook, in *incident, now sample.Time, came map[records.AlertID]sample.Time) error {
+// open tells of a new incident. The rows include those of its alerts.
+func (c *Config) open(b *archive.Batch, hook model.Webhook, in *incident, now sample.Time, rows map[records.AlertID]*index.Row) error {
 	news := in.Alerts
 	if staysOpen(hook) && news != nil {
 		if err := c.freeName(b, hook, in, now); err != nil {
@@ -124,10 +124,10 @@ func (c *Config) open(b *archive.Batch, hook model.Webhook, in *incident, now sa
 		}
 	}
 	in.Opened, in.Told, in.Unheard = now, now, hook.IsPager()
-	if hook.IsPager() || news == nil {
-		in.ring(b, hook, news)
+	if news == nil {
+		in.ring(b, hook, nil)
 	} else {
-		in.event(hook, api.HookAlertRaised).storeAsTheyCame(b, hook, news, came)
+		in.tellOfEach(b, hook, api.HookAlertRaised, news, rows)
 	}
 	in.store(b, hook)
 	return nil
@@ -168,6 +168,15 @@ func (in *incident) tell(b *archive.Batch, hook model.Webhook, kind string, ids 
 		e.store(b, hook, uint64(in.Farm))
 	} else if len(ids) > 0 {
 		e.store(b, hook, uint64(ids[0]))
+	}
+}
+
+// tellOfEach has every alert named that was in no flood, unless the incident is a pager's, which is one page.
+func (in *incident) tellOfEach(b *archive.Batch, hook model.Webhook, kind string, ids []records.AlertID, rows map[records.AlertID]*index.Row) {
+	if hook.IsPager() {
+		in.tell(b, hook, kind, ids)
+	} else {
+		in.event(hook, kind).storeAsTheyCame(b, hook, ids, rows)
 	}
 }
 
@@ -257,7 +266,7 @@ func (c *Config) tendAlerts(b *archive.Batch, hook model.Webhook, in *incident, 
 	}
 	if active := alerts.ids[acked]; active != nil {
 		if !in.IsAcked {
-			in.tell(b, hook, api.HookAlertAcked, active)
+			in.tellOfEach(b, hook, api.HookAlertAcked, active, alerts.rows)
 			in.Alerts = slices.DeleteFunc(in.Alerts, func(id records.AlertID) bool { return needOf(alerts.rows[id]) == shelved })
 		}
 		in.IsAcked, in.Witness = true, active[0]
@@ -267,7 +276,7 @@ func (c *Config) tendAlerts(b *archive.Batch, hook model.Webhook, in *incident, 
 		in.resolve(b, hook, now)
 		return true, nil
 	}
-	in.tell(b, hook, api.HookAlertWithdrawn, alerts.ids[withdrawn])
-	in.tell(b, hook, api.HookAlertCleared, slices.Concat(alerts.ids[ended], alerts.ids[endedUnseen]))
+	in.tellOfEach(b, hook, api.HookAlertWithdrawn, alerts.ids[withdrawn], alerts.rows)
+	in.tellOfEach(b, hook, api.HookAlertCleared, slices.Concat(alerts.ids[ended], alerts.ids[endedUnseen]), alerts.rows)
 	return true, nil
 }

@@ -69,10 +69,10 @@ func (e event) store(b *archive.Batch, hook model.Webhook, numbers ...uint64) {
 }
 
 // storeAsTheyCame stores the event for alerts that have waited, once for each time at which some reached headquarters.
-func (e event) storeAsTheyCame(b *archive.Batch, hook model.Webhook, ids []records.AlertID, came map[records.AlertID]sample.Time) {
+func (e event) storeAsTheyCame(b *archive.Batch, hook model.Webhook, ids []records.AlertID, rows map[records.AlertID]*index.Row) {
 	byCame := map[sample.Time][]records.AlertID{}
 	for _, id := range ids {
-		byCame[came[id]] = append(byCame[came[id]], id)
+		byCame[rows[id].Received] = append(byCame[rows[id].Received], id)
 	}
 	for _, e.Came = range slices.Sorted(maps.Keys(byCame)) {
 		e.Alerts = byCame[e.Came]

@@ -114,18 +114,16 @@ func (c *Config) openIncidents(b *archive.Batch, hook model.Webhook) error {
 		}
 	}
 	var ringing, answered []*records.Alert
-	came := map[records.AlertID]sample.Time{}
+	rows := map[records.AlertID]*index.Row{}
 	for _, wasPaged := range []bool{false, true} {
 		alerts, err := c.sort(slices.DeleteFunc(slices.Sorted(maps.Keys(isNews)), func(id records.AlertID) bool { return isNews[id] == wasPaged }))
 		if err != nil {
 			return err
 		}
 		alerts.putOffShelved(b, hook, now, wasPaged)
-		for id, row := range alerts.rows {
-			if row != nil {
-				came[id] = row.Received
-			}
-			CloseLost(b, Audience{hook}, row, c.Restored()) // Their wait may be from a backup, and have ended once before.
+		maps.Copy(rows, alerts.rows)
+		for _, row := range alerts.rows { // Their wait may be from a backup, and have ended once before.
+			CloseLost(b, Audience{hook}, row, c.Restored())
 		}
 		if ringing = append(ringing, alerts.that(unanswered, endedUnseen)...); wasPaged {
 			answered = alerts.that(acked, ended, withdrawn)
@@ -134,7 +132,7 @@ func (c *Config) openIncidents(b *archive.Batch, hook model.Webhook) error {
 	ringing = slices.DeleteFunc(ringing, func(a *records.Alert) bool { return !hook.Announces(a) }) // It may have been edited as they waited.
 	for _, in := range incidentsByFarm(hook, ringing, now) {
 		in.Repeat = slices.ContainsFunc(in.Alerts, func(id records.AlertID) bool { return isRepeat[id] })
-		if err := c.open(b, hook, in, now, came); err != nil {
+		if err := c.open(b, hook, in, now, rows); err != nil {
 			return err
 		}
 	}
