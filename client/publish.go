@@ -295,12 +295,13 @@ func (p *Publisher) Resume(at time.Time) error {
 }
 
 func (p *Publisher) flush(through sample.Time) {
+	p.followSetBack()
 	b, offset := p.clock.seal(min(p.pending.earliest(), through), through)
 	if b.Timing == records.Stepped && p.pending.hasSkipped() {
 		b.Timing = "" // At a window's end, the leap would excuse the loss.
 	}
 	b.Runs = p.pending.take(through, offset, b.Span.To)
-	p.link.queue.push(b)
+	p.link.queue.push(b, dating{offset, p.clock.skew})
 	p.pending.follow(p.link.sensors.Load(), through, offset)
 }
 

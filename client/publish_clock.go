@@ -162,10 +162,8 @@ func (c *sourceClock) reach(t sample.Time) {
 	}
 }
 
-// seal ends a batch whose samples lie between two source times, and gives its offset.
+// seal ends a batch whose samples lie between two source times, and gives its offset. The clock has just been followed, and aimed.
 func (c *sourceClock) seal(earliest, through sample.Time) (batchproto.Batch, sample.Time) {
-	c.follow()
-	c.aim()
 	c.offset = max(c.slewed(through), c.sealed+1-earliest)
 	c.unbroken = c.offset
 	b := batchproto.Batch{Span: sample.Span{From: c.sealed, To: through + c.offset}}

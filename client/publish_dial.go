@@ -10,6 +10,7 @@ import (
 	"net"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/cespare/xxhash/v2"
@@ -201,17 +202,20 @@ func (l *edgeLink) search(ctx context.Context, candidates []string, choosy bool)
 }
 
 // survey returns the median of every edge's clock, so that one wrong edge misleads
-// nobody. Of two middle readings it takes the one nearer to what was believed.
+// nobody. Of two middle readings it takes the one nearer to what was believed. A few edges that are out
+// of touch with their farm change no belief.
 func (l *edgeLink) survey(ctx context.Context, first clockReading) sample.Time {
 	ctx, cancel := context.WithTimeout(ctx, time.Second)
 	defer cancel()
 	readings := make(chan sample.Time, len(l.order))
 	var dials sync.WaitGroup
+	var isAnyHealthy atomic.Bool
 	for _, addr := range l.order {
 		dials.Go(func() {
 			if e, err := l.dial(ctx, addr); err == nil {
 				e.raw.Close()
 				readings <- e.clock.ahead
+				isAnyHealthy.CompareAndSwap(false, e.welcome.Healthy)
 			}
 		})
 	}
@@ -220,9 +224,12 @@ func (l *edgeLink) survey(ctx context.Context, first clockReading) sample.Time {
 	for len(readings) > 0 {
 		all = append(all, <-readings)
 	}
-	if len(all) == 0 {
+	believed := sample.Time(l.clock.ahead.Load())
+	if believed != 0 && 2*len(all) <= len(l.order) && !isAnyHealthy.Load() {
+		return believed
+	} else if len(all) == 0 {
 		return first.ahead
 	}
 	slices.Sort(all)
-	return min(max(sample.Time(l.clock.ahead.Load()), all[(len(all)-1)/2]), all[len(all)/2])
+	return min(max(believed, all[(len(all)-1)/2]), all[len(all)/2])
 }

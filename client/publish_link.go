@@ -32,8 +32,9 @@ const (
 	homesickTicks                 = 600 // Between tries to return to the first choice.
 	pingTicks                     = 50
 
-	maxRetry    = time.Second
-	surveyEvery = sample.Minute
+	maxRetry = time.Second
+	// An edge that goes on disagreeing is put to the others ever more seldom.
+	firstSurveyAfter, surveyEvery = sample.Second, sample.Minute
 )
 
 // edgeLink keeps one session going with some edge.
@@ -45,10 +46,13 @@ type edgeLink struct {
 	sensors atomic.Pointer[knownSensors]
 	edge    atomic.Pointer[string]
 
-	patience   int // Ticks.
-	nextSurvey sample.Time
-	slowest    int // Ticks.
-	slowUntil  sample.Time
+	// surprise is the last reading that was put to all edges, and surveyed when that was.
+	surprise              atomic.Int64
+	surveyed, surveyPause sample.Time
+
+	patience  int // Ticks.
+	slowest   int // Ticks.
+	slowUntil sample.Time
 }
 
 func newEdgeLink(options PublishOptions) *edgeLink {
@@ -105,10 +109,28 @@ func (l *edgeLink) setClock(ctx context.Context, r clockReading) {
 		if r.usable() {
 			l.clock.ahead.Store(int64(r.ahead))
 		}
-	} else if now := l.clock.uptime(); now >= l.nextSurvey {
-		l.nextSurvey = now + surveyEvery
-		l.clock.ahead.Store(int64(l.survey(ctx, r)))
+		return
 	}
+	now, pause := l.clock.uptime(), firstSurveyAfter
+	if l.isExpected(r.ahead) {
+		if now < l.surveyed+l.surveyPause {
+			return
+		}
+		pause = min(2*l.surveyPause, surveyEvery)
+	}
+	if ahead := l.survey(ctx, r); ctx.Err() == nil || l.clock.ahead.Load() == 0 {
+		l.clock.ahead.Store(int64(ahead))
+		l.surprise.Store(int64(r.ahead))
+		l.surveyed, l.surveyPause = now, pause
+	}
+}
+
+// isExpected reports whether a reading is the farm's, or that of an edge which is known to disagree.
+func (l *edgeLink) isExpected(ahead sample.Time) bool {
+	isNear := func(known *atomic.Int64) bool {
+		return within(ahead-sample.Time(known.Load()), batchproto.ClockTolerance)
+	}
+	return isNear(&l.clock.ahead) || isNear(&l.surprise)
 }
 
 // others returns the edges by preference, with one moved to the end.
@@ -120,7 +142,9 @@ func (l *edgeLink) run(ctx context.Context, e *edgeConn) {
 	var wait time.Duration
 	for {
 		addr := e.addr
-		l.learn(&e.welcome)
+		if l.learn(&e.welcome); e.clock.usable() { // A session whose batches are refused ends before its first ping.
+			l.setClock(ctx, e.clock)
+		}
 		l.edge.Store(&addr)
 		s := &edgeSession{link: l, edgeConn: e}
 		var err error

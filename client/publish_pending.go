@@ -240,10 +240,7 @@ func (p *pendingSamples) take(through, offset, end sample.Time) []byte {
 			later = rest.Append(later)
 		}
 		if due := r.Rows(0, n); n > 0 {
-			due.Start, due.Offset = due.Start+offset, offset
-			for i := 0; i < len(due.Times); i += 8 {
-				binary.LittleEndian.PutUint64(due.Times[i:], uint64(due.Time(i/8)+offset))
-			}
+			shiftRun(&due, offset)
 			out = due.Append(out)
 		}
 	}

@@ -19,26 +19,32 @@ const (
 	batchOverhead = 64
 )
 
-// batchQueue holds flushed batches. Their spans and runs never change, so a resend is identical.
+// batchQueue holds flushed batches. Their spans and runs change only if farm time is set back, so a resend is identical.
 type batchQueue struct {
 	budget int
 	pushed chan struct{}
 
 	mu      sync.Mutex
-	batches []batchproto.Batch
+	batches []queued
 	bytes   int
 	end     sample.Time // Of the last batch pushed.
 	acked   sample.Time // The most that was ever acknowledged.
 	safe    sample.Time // What the farm is known to hold now; lower than acked if it has lost some.
 	lost    bool        // The last batch pushed was dropped.
 	dropped int
+	era     int // Counts the times that farm time was set back. What a session knows of an earlier one is void.
 }
 
-func (q *batchQueue) push(b batchproto.Batch) {
+type queued struct {
+	batchproto.Batch
+	dated dating
+}
+
+func (q *batchQueue) push(b batchproto.Batch, dated dating) {
 	if len(b.Runs) > batchproto.MaxRuns && b.Span.Len() > 1 {
 		middle := b.Span.From + b.Span.Len()/2
-		q.push(clipBatch(b, sample.Span{From: b.Span.From, To: middle}, b.Before))
-		q.push(clipBatch(b, sample.Span{From: middle, To: b.Span.To}, ""))
+		q.push(clipBatch(b, sample.Span{From: b.Span.From, To: middle}, b.Before), dated)
+		q.push(clipBatch(b, sample.Span{From: middle, To: b.Span.To}, ""), dated)
 		return
 	}
 	q.mu.Lock()
@@ -46,7 +52,7 @@ func (q *batchQueue) push(b batchproto.Batch) {
 	if q.lost {
 		b.Before, q.lost = records.SourceDropped, false
 	}
-	q.batches, q.bytes, q.end = append(q.batches, b), q.bytes+len(b.Runs)+batchOverhead, b.Span.To
+	q.batches, q.bytes, q.end = append(q.batches, queued{b, dated}), q.bytes+len(b.Runs)+batchOverhead, b.Span.To
 	for {
 		if end := q.batches[0].Span.To; end >= q.end-keepFor || end > q.safe && q.bytes <= q.budget {
 			break
@@ -76,7 +82,7 @@ func (q *batchQueue) remove(i int) {
 	}
 	q.bytes -= len(q.batches[i].Runs) + batchOverhead
 	copy(q.batches[1:], q.batches[:i])
-	q.batches[0] = batchproto.Batch{}
+	q.batches[0] = queued{}
 	q.batches = q.batches[1:]
 }
 
@@ -85,10 +91,10 @@ func (q *batchQueue) indexAfter(t sample.Time) int {
 }
 
 // discard gives up the batch that ends at a time.
-func (q *batchQueue) discard(end sample.Time) {
+func (q *batchQueue) discard(era int, end sample.Time) {
 	q.mu.Lock()
 	defer q.mu.Unlock()
-	if i := q.indexAfter(end - 1); i < len(q.batches) && q.batches[i].Span.To == end {
+	if i := q.indexAfter(end - 1); era == q.era && i < len(q.batches) && q.batches[i].Span.To == end {
 		q.remove(i)
 	}
 }
@@ -98,7 +104,7 @@ func (q *batchQueue) after(t sample.Time) (batchproto.Batch, bool) {
 	q.mu.Lock()
 	defer q.mu.Unlock()
 	if i := q.indexAfter(t); i < len(q.batches) {
-		return q.batches[i], true
+		return q.batches[i].Batch, true
 	}
 	return batchproto.Batch{}, false
 }
@@ -124,17 +130,25 @@ func (q *batchQueue) recall(request batchproto.Recall) (batchproto.Batch, bool) 
 
 // resume returns where to carry on, given how far the farm says that it has come. That never skips
 // a batch which was not acknowledged: the farm may have the same span from before a reboot.
-func (q *batchQueue) resume(through sample.Time) sample.Time {
+func (q *batchQueue) resume(through sample.Time) (from sample.Time, era int) {
 	q.mu.Lock()
 	defer q.mu.Unlock()
 	q.safe = min(q.safe, through)
-	return q.safe
+	return q.safe, q.era
 }
 
-func (q *batchQueue) acknowledge(through sample.Time) {
+func (q *batchQueue) acknowledge(era int, through sample.Time) {
 	q.mu.Lock()
 	defer q.mu.Unlock()
-	q.safe, q.acked = max(q.safe, through), max(q.acked, through)
+	if era == q.era {
+		q.safe, q.acked = max(q.safe, through), max(q.acked, through)
+	}
+}
+
+func (q *batchQueue) isIn(era int) bool {
+	q.mu.Lock()
+	defer q.mu.Unlock()
+	return era == q.era
 }
 
 func (q *batchQueue) drained() bool {

@@ -19,7 +19,7 @@ func TestRecallJoinsWhatIsAskedFor(t *testing.T) {
 			r := sample.Run{Kind: sample.KindID(kind), Sensors: 1, Count: sensors, Start: from + 1, Values: make([]byte, 4*sensors)}
 			b.Runs = r.Append(b.Runs)
 		}
-		q.push(b)
+		q.push(b, dating{})
 	}
 	for name, c := range map[string]struct {
 		from, to sample.Time

@@ -30,6 +30,7 @@ type edgeSession struct {
 
 	mu      sync.Mutex
 	unacked []sample.Time // The end of each batch that was sent and is not acknowledged.
+	era     int           // Of the queue, when it began to send.
 }
 
 // run returns why the session ended, and the edge to move to if it has found one.
@@ -79,7 +80,9 @@ func (s *edgeSession) write(ctx context.Context) error {
 	case <-ctx.Done():
 		return ctx.Err()
 	case through := <-s.position:
-		sent = s.link.queue.resume(through)
+		s.mu.Lock()
+		sent, s.era = s.link.queue.resume(through)
+		s.mu.Unlock()
 	}
 	var out []byte
 	for started := false; ; {
@@ -98,6 +101,9 @@ func (s *edgeSession) write(ctx context.Context) error {
 			s.mu.Lock()
 			s.unacked = append(s.unacked, sent)
 			s.mu.Unlock()
+		}
+		if !s.link.queue.isIn(s.era) {
+			return errors.New("the farm's time has been set back")
 		}
 		if len(out) == 0 {
 			select {
@@ -150,6 +156,8 @@ func (s *edgeSession) read() error {
 				if r := (clockReading{ahead: status.Clock + roundTrip/2 - now, roundTrip: roundTrip}); r.usable() {
 					offer(s.readings, r)
 				}
+			} else if !s.link.isExpected(status.Clock - s.link.clock.uptime()) {
+				s.askTime()
 			}
 			s.unhealthy.Store(!status.Healthy)
 			s.acknowledge(status.Acked)
@@ -180,7 +188,7 @@ func (s *edgeSession) acknowledge(batches int) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	if n := batches - int(s.acked.Load()); n > 0 && n <= len(s.unacked) {
-		s.link.queue.acknowledge(s.unacked[n-1])
+		s.link.queue.acknowledge(s.era, s.unacked[n-1])
 		s.unacked = s.unacked[n:]
 		s.acked.Store(int64(batches))
 	}
@@ -199,7 +207,7 @@ func (s *edgeSession) refused(refusal *batchproto.Error) error {
 		s.mu.Lock()
 		defer s.mu.Unlock()
 		if i := refusal.Batch - 1 - int(s.acked.Load()); i >= 0 && i < len(s.unacked) {
-			s.link.queue.discard(s.unacked[i])
+			s.link.queue.discard(s.era, s.unacked[i])
 		}
 	}
 	return refusal

@@ -10,8 +10,10 @@ import (
 	"github.com/windsnap/windsnap/internal/base/chans"
 	"github.com/windsnap/windsnap/internal/edge/keep"
 	"github.com/windsnap/windsnap/internal/edge/log"
+	"github.com/windsnap/windsnap/internal/edge/presence"
 	"github.com/windsnap/windsnap/internal/edge/sched"
 	"github.com/windsnap/windsnap/internal/edge/series"
+	"github.com/windsnap/windsnap/internal/net/batchproto"
 	"github.com/windsnap/windsnap/internal/sample"
 )
 
@@ -139,10 +141,16 @@ func (s *Stages) startFeeds(ctx context.Context, channels []*channel) {
 	}
 }
 
+// isOfAWrongClock reports whether an edge took a batch before its clock was set back. A feed would leap there, and leave live samples behind.
+func isOfAWrongClock(e log.Entry) bool {
+	return e.Form == log.Batch && e.Span.To > sample.Now()+batchproto.MaxAhead+presence.ClockLimit
+}
+
 // startFeed takes a channel's history, when the read of that began, and the channel's othersNoted of then.
 func (c *channel) startFeed(ctx context.Context, had *found, began sample.Time, noted int) {
 	var feed *series.Feed
 	lost := min(max(had.lostThrough(), c.pastThrough), began) // A feed would bring old values up to there, or none. A read knows better.
+	had.Entries = slices.DeleteFunc(had.Entries, isOfAWrongClock)
 	sched.Do(ctx, func() {
 		feed = series.NewFeed(c.shape, had.Entries, max(lost, sample.Now()-unfedLag))
 		if feed.Lag() > unfedLag/4 { // It must not begin ahead of its source.
@@ -165,7 +173,7 @@ func (c *channel) startFeed(ctx context.Context, had *found, began sample.Time, 
 	}
 	// What arrived meanwhile is in memory, so this read doesn't wait for the disk.
 	since := log.Query{Turbine: c.group.Turbine, Kinds: sample.KindsOf(c.group.Kind), Span: sample.Span{From: began - unfedLag, To: sample.Forever}, Arrived: true}
-	latest := c.Keeper.Local(since).Entries
+	latest := slices.DeleteFunc(c.Keeper.Local(since).Entries, isOfAWrongClock)
 	for _, e := range latest {
 		if !known[e.ID] || e.ID == (log.ID{}) {
 			feed.Add(&e)
