@@ -125,7 +125,10 @@ func (s sink) Add(ctx context.Context, gateway string, e log.Entry, kept func())
 }
 
 // Behind goes by the edges in reach.
-func (s sink) Behind() sample.Time { return mesh.Behind(s.mesh.Statuses()) }
+func (s sink) Behind() sample.Time { return s.mesh.Behind() }
+
+// Ahead does too.
+func (s sink) Ahead() sample.Time { return s.mesh.FarAhead() }
 
 // Gather reads the logs of all the edges in reach.
 func (s sink) Gather(ctx context.Context, q log.Query) []log.Entry {

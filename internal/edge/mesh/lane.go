@@ -271,6 +271,7 @@ func (m *Mesh) dispatch(ctx context.Context, from *peer, frame []byte) bool {
 				return false
 			}
 			status.Clock = m.offsetOf(from, &status)
+			from.clockAhead.Store(int64(status.Clock + m.stepped()))
 			before := from.status.Swap(&status)
 			if before != nil && before.Boot != status.Boot {
 				from.lanes[1].drop(nil) // A reply on the connection to its last process would be lost.

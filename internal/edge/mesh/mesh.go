@@ -125,6 +125,7 @@ type Mesh struct {
 	work        sync.WaitGroup
 	allowed     atomic.Int32 // Beats of silence, besides deafAfter.
 	shunned     atomic.Pointer[string]
+	clock       ownClock
 	usages      [coresOver]usage
 
 	mu      sync.Mutex
@@ -143,6 +144,7 @@ type peer struct {
 	generation atomic.Uint64
 	status     atomic.Pointer[presence.Status]
 	trips      trips
+	clockAhead atomic.Int64 // Its clock minus ours, as if that had never been set.
 
 	mu    sync.Mutex
 	calls map[uint64]chan []byte
@@ -151,6 +153,7 @@ type peer struct {
 // New returns a mesh that reaches nobody yet.
 func New(self string, boot uint64, net mtls.Network, log *slog.Logger) *Mesh {
 	m := &Mesh{started: time.Now(), self: self, net: net, log: log, status: presence.Status{Boot: boot}, changed: make(chan struct{}, 1)}
+	m.clock.wall = sample.Now
 	m.peers.Store(&map[string]*peer{})
 	m.lastCall.Store(boot)
 	m.step = time.AfterFunc(step, m.takeStep)
@@ -199,6 +202,7 @@ func (m *Mesh) Run(ctx context.Context, members func() map[string]string) {
 		}
 		status := m.judge(max(min(deafAfter+int32(strain/2), deafAtMost), deafAfter+m.allowed.Load()))
 		last = time.Now()
+		m.watchClock()
 		tell := beat%statusEvery == 0 || status.Filled != told.Filled || status.Stalled != told.Stalled || status.Voteless != told.Voteless ||
 			status.Hearing != told.Hearing || !slices.Equal(status.Deaf, told.Deaf) || status.Pace.Sync != told.Pace.Sync || !maps.Equal(status.Pace.Trips, told.Pace.Trips)
 		told = status
@@ -222,7 +226,7 @@ func (m *Mesh) Run(ctx context.Context, members func() map[string]string) {
 func (m *Mesh) appendStatus(dst []byte) []byte {
 	m.mu.Lock()
 	defer m.mu.Unlock()
-	m.status.Clock = sample.Now()
+	m.status.Clock = m.clock.wall()
 	return append(dst, records.Marshal(m.status)...)
 }
 

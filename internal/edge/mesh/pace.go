@@ -97,7 +97,7 @@ func (m *Mesh) uptime() time.Duration { return time.Since(m.started) }
 // offsetOf returns a peer's clock minus ours, given a status that has just come. One that has waited makes that clock
 // seem behind, by up to a trip. So the last offset stands for as far as that explains the difference.
 func (m *Mesh) offsetOf(p *peer, status *presence.Status) sample.Time {
-	offset, before := status.Clock-sample.Now(), p.status.Load()
+	offset, before := status.Clock-m.clock.wall(), p.status.Load()
 	trip := p.trips.length(m.uptime(), p.reachable.Load())
 	if before == nil || before.Boot != status.Boot || trip < leastTold {
 		return offset

@@ -93,7 +93,7 @@ func (in *Inputs) NewWrite(protocol string, who trust.Identity) (*Write, error) 
 	if x == nil {
 		return nil, ingest.ErrNotReady
 	}
-	now, declared := sample.Now(), in.gatewayOf(who)
+	now, declared := sample.Now()-in.Sink.Ahead(), in.gatewayOf(who)
 	who.Name = declared.Name
 	return &Write{
 		declared: declared,

@@ -79,7 +79,10 @@ func (l *Log) Healthy() bool { return !l.NoQuorum.Load() }
 func (l *Log) Standing() sample.Time { return sample.Time(l.Rejoins.Load()) }
 
 // Behind implements field.Sink.
-func (l *Log) Behind() sample.Time { return l.Slow }
+func (l *Log) Behind() sample.Time { return max(0, l.Slow) }
+
+// Ahead implements field.Sink.
+func (l *Log) Ahead() sample.Time { return max(0, -l.Slow) }
 
 // Declared implements field.Sink.
 func (l *Log) Declared(device uint64) uint64 {
