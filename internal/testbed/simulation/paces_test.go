@@ -68,6 +68,7 @@ func playPaces(t *testing.T, seed uint64, allowed []kind) {
 		return nil
 	}
 	play(t, s, nil, func(r *run) {
+		r.sleepUntil(r.now() + minute) // The edge that failed takes its lanes back one turbine at a time.
 		fetches.Store(0)
 		if r.sleepUntil(r.now() + 20*second); fetches.Load() > 0 {
 			r.Errorf("promise 7, needless work: a calm farm fetched its past %d times in 20 s", fetches.Load())
