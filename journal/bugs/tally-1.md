@@ -1,16 +1,13 @@
-# tally-1: once the edges' clocks are put right, the Go client's turbines raise nothing
+# tally-1: a download at an edge ended as if whole, without samples that it did not list as missing
 
-**Found by** an independent check of clients' records.
+**Found by** an independent check of clients' requests against the promises.
 
-**How it showed.** The edges' clocks were an hour ahead, and were put right. Every batch was then refused as `future`, for that hour. One edge that came up first after a blackout, with a wrong clock, was enough too.
+**How it showed.** Other edges failed during the download of a collecting alert. It ended properly, with over 400 samples neither served nor listed.
 
-**Causes.**
-- The client's farm time never went back, and its queued batches kept their offset.
-- It took the "median" of whichever edges answered, even one that was out of touch with its farm. It asked them at most once a minute, and never in a session that was refused at once.
-- With the client mended, the real case still failed. A feed began from the batches that lay an hour ahead, and its frontier leapt there.
+**Cause.** The manifest came from one read of the logs, and the samples from a second. Nothing held the second against the first.
 
-**Fix.** When farm time goes back by over 5 s, the client dates again what is not acknowledged, and connects anew. It asks the time as soon as any status disagrees. Edges that are too few and out of touch change no belief. A feed passes over batches that lie further ahead than any edge would take.
+**Fix.** A picture keeps its first reads, up to 8 MiB. Beyond that, a read that has less than an earlier one fails, which breaks the connection.
 
-**What is left.** What was acknowledged under the wrong clock keeps those times. A batch that was logged as the clock changed, and not yet acknowledged, is kept at both times.
+**Test.** `TestALaterReadHasAllOfTheFirstOrFails`.
 
-**Tests.** `TestASourceGoesOnWhenTheEdgesClocksArePutRight` and the two after it, and `TestAFeedPassesOverBatchesFromBeforeTheClocksWerePutRight`. All fail without the fix. The finder's three stories pass on real processes.
+**Cost.** Up to 8 MiB for each download, export or plot at an edge.

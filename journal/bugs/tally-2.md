@@ -1,13 +1,9 @@
-# tally-2: an edge's clock is set back, and its gateways' alerts are withdrawn
+# tally-2: after a blackout, snapshots by hand wait minutes for a record
 
-**Found by** an independent check of clients' records.
+**Found by** an independent test of the core. Five edges lost power with windows open. Snapshots that were then asked for stayed `collecting` for three to five minutes, though only gaps were left.
 
-**How it showed.** One edge of three had its clock set back an hour, for 8 s. Confirmed alerts of its field gateways were withdrawn, and acknowledged samples left their records. A step of 4 s gave right clocks a lasting offset.
+**Cause.** Late samples were listed while a gap's pull was under way. Its piece was sent, but was too old to count as the answer. Each later pull found the same gap, which was no news, so nothing ever answered.
 
-**Cause.** An edge allows for its own slow clock, by its peers' last statuses. Those were from before the step, so for a moment it logged samples as coming an hour before their time. That proved their source fast, and all its earlier samples were moved.
+**Fix.** A pull that is up to date, and finds only what headquarters has been told, is the answer.
 
-**Fix.** Peers' clocks are held against the monotonic one, so a step shows in the first write after it.
-
-**What is left.** A farm of one or two edges has nothing to outvote a wrong clock.
-
-**Test.** `TestAnEdgeIsBehindFromTheMomentThatItsClockIsSetBack`. It needs the new way to set a mesh's clock, so only the finder's story was seen to fail without the fix. That passes on real processes, with an hour and with 4 s.
+**Test.** `TestAnAlertIsUpdatedByAGapThatWasOutdatedDuringItsPull`.

@@ -1,15 +1,13 @@
-# tally-3: an edge whose clock is ahead makes its field gateways silent
+# tally-3: with a gateway that misses some readings, a storm keeps the farm busy for 15 minutes
 
-**Found by** an independent check of clients' records.
+**Found by** an independent test of the core. One reading in 40 was missing on 90 turbines. After one storm the edges used ten times their usual processor time, and alerts and records were late.
 
-**How it showed.** One edge of three was a minute ahead. The farm dropped it, but it went on taking writes. Their arrivals lay in the future, so `silent` rang, and was confirmed.
+**Cause.** Each of some 32,000 missing readings was an open gap, and was pulled again by itself, at first every second.
 
-**Cause.** An edge allowed only for a slow clock of its own.
+**Fix.** A reading that does come is listed as late, and pulled for that. So short silences between samples now share 50 pulls a second. Those that get none are pulled once more, to close them.
 
-**Fix.** Once most edges have shown it over 5 s ahead for 1.5 s, it stamps field writes by their time.
+Joining near gaps in one pull was passed over, since the samples between them would cross again.
 
-**Not chosen.** To refuse the writes would lose those at QoS 0, and a client that starts from the top of its list would come back. To correct at once is not safe: an edge that wakes from a freeze reads old statuses, seems ahead, and would make right clocks look fast.
+**Cost.** Among hundreds, such a gap stays `open` for up to 17 minutes, from 15.
 
-**What is left.** The writes of those first 1.5 s have late arrivals, and samples with no time in them are dated ahead.
-
-**Tests.** `TestAnEdgeWhoseClockIsAheadLogsArrivalsByItsFarms`, and the two of package `mesh` on being ahead. The finder's story fails without the fix, and passes with 10 s and 60 s.
+**Test.** `TestTenTimesTheMissedReadingsArePulledNoMoreOften`.
