@@ -69,7 +69,9 @@ func (s *Sensor) Outlast(gateway uint32, born, stood, ended sample.Time) *Notice
 
 // firstDoubt returns the earliest about a birth, of those that had arrived by a time, or nil.
 func (s *Sensor) firstDoubt(gateway uint32, born, by sample.Time) *Notice {
-	i := slices.IndexFunc(s.notices, func(n Notice) bool { return n.Kind == Doubt && n.isOf(gateway, born) && n.Arrived <= by })
+	i := slices.IndexFunc(s.notices, func(n Notice) bool {
+		return n.Kind == Doubt && n.isOf(gateway, born) && n.Arrived <= by && !s.isOutdated(&n)
+	})
 	if i < 0 {
 		return nil
 	}

@@ -6,6 +6,9 @@ import (
 	"strings"
 	"testing"
 	"time"
+
+	"github.com/windsnap/windsnap/internal/edge/log"
+	"github.com/windsnap/windsnap/internal/sample"
 )
 
 func TestANodesBirthsCountWhateverItsKeyWas(t *testing.T) {
@@ -78,5 +81,50 @@ func TestANewLegsQueueIsNotReadByALaterBirth(t *testing.T) {
 				checkValues(t, b.farm.Points(1, power, 0), u.powers[1]...)
 			})
 		})
+	}
+}
+
+// Two bridges bring everything, and the gateway is not declared a twin until later. Neither edge hears of the other's births before it has read its own.
+func TestASwitchIsKnownHoweverTwoBridgesBirthsInterleave(t *testing.T) {
+	for _, order := range []string{"A0 B0 A1 B1", "A0 B0 B1 A1", "A0 A1 B0 B1"} {
+		for _, apart := range []time.Duration{200 * time.Microsecond, 10 * time.Millisecond} {
+			onBench(t, func(b *bench) {
+				u, bridges := newUnasked(b), map[byte]*session{}
+				connect := func(id byte) {
+					u.connect()
+					u.hello.clientID, u.sparkplug.client, bridges[id] = string(id), string(id), u.session
+				}
+				expectKnown := func(when string) {
+					for range 8 {
+						p := u.data(2, 0, false)
+						for _, id := range []byte("AB") {
+							u.session = bridges[id]
+							u.publish(p)
+						}
+						time.Sleep(time.Second)
+					}
+					if got := b.farm.Value(stopCommand, sample.Now()-sample.Second); got != "0" {
+						t.Errorf("%s, %v apart: %s, the switch is %q", order, apart, when, got)
+					}
+				}
+				u.play("fixed")
+				connect('A')
+				connect('B')
+				births := u.births(0)
+				b.farm.Away.Store(new((*log.Entry).IsParked))
+				for _, step := range strings.Fields(order + " A2 B2") {
+					u.session = bridges[step[0]]
+					u.deliver(births[step[1]-'0'])
+					time.Sleep(apart)
+				}
+				b.farm.Away.Store(nil)
+				expectKnown("after the births")
+				u.playAlone("twin")
+				bridges['B'].sparkplug.all.stop()
+				u.loseEdge()
+				connect('B')
+				expectKnown("after a move")
+			})
+		}
 	}
 }

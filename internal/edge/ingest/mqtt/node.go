@@ -206,6 +206,8 @@ func (n *edgeNode) deliver(h hand, m *incoming) {
 			n.doubtGaps(h, 0) // They will no longer bear on the device.
 			n.outlast(h, m)
 			n.forget(h, m.Device, h.w.Arrived)
+		} else if d != nil && m.isParked { // Another edge has vouched for this copy, and takes that back when it yields.
+			d.since = max(d.since, h.came)
 		}
 		n.readBirth(h, m)
 	case m.Type == deviceDeath:
