@@ -62,6 +62,7 @@
 //     alerts that are milliseconds apart. An edge fails as the windows end. Once calm, a farm must fetch none of its past.
 //   - Those from 95,000,000 to 95,999,999 follow calls between edges, or the link's messages if the seed is odd, with
 //     copies that are stale, or have a part that is empty or out of range. They want only that no machine stops.
+//   - Those from 978,000,000 to 978,999,999 have Sparkplug bridges that relay no commands, fixed aliases, and imports.
 //   - Those from 78,000,000 to 78,999,999 have Sparkplug nodes that send by alias behind bridges, with pools of
 //     connections, overtaken messages, and data that is parked across moves.
 //   - Those from 911,000,000 to 911,999,999 have a backlog that leaps and stalls for minutes.

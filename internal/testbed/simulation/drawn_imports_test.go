@@ -37,7 +37,7 @@ func TestSensorsGoOnThroughImportsAndFaults(t *testing.T) {
 func playImports(t *testing.T, seed uint64, allowed []kind) {
 	switch seed % 8 / 2 {
 	case 0:
-		playMoves(t, seed, allowed)
+		playMoves(t, draw(seed, allowed))
 	case 1:
 		playReadingWithImports(t, seed)
 	default:
@@ -115,9 +115,8 @@ func swapModel(cat *catalog.Catalog) {
 }
 
 // playMoves gives sensors other components. That changes no id and no value, so the audit of one catalogue must hold.
-func playMoves(t *testing.T, seed uint64, allowed []kind) {
-	s := draw(seed, allowed)
-	d := &drawer{script: s, Rand: rand.New(rand.NewPCG(seed, 7))}
+func playMoves(t *testing.T, s *script) {
+	d := &drawer{script: s, Rand: rand.New(rand.NewPCG(s.seed, 7))}
 	for _, e := range s.events {
 		d.moments = append(d.moments, e.At)
 	}

@@ -18,7 +18,7 @@ import (
 const firstOfRecords = 79_000_000
 
 // gatewayRecord is what a site declares of a gateway. The zero one is none.
-type gatewayRecord struct{ quality, retained, order, twin string }
+type gatewayRecord struct{ quality, retained, order, twin, aliases string }
 
 func (d *drawer) records() {
 	for i := range d.gateways {
@@ -50,7 +50,7 @@ func (r *run) declareGateways(ctx context.Context) {
 			var shared [2]string
 			if name := fmt.Sprintf("scada-%d-%d", farm, i+1); h.declared.quality != "" {
 				shared, declared[name] = [2]string{add(name, ""), add(name+"-renewed", name)}, h.declared
-				_, err := hq.ChangeGateway(ctx, api.GatewayRecord{Farm: farm, Name: name, Quality: h.declared.quality, Retained: h.declared.retained, Order: h.declared.order, Twin: h.declared.twin})
+				_, err := hq.ChangeGateway(ctx, api.GatewayRecord{Farm: farm, Name: name, Quality: h.declared.quality, Retained: h.declared.retained, Order: h.declared.order, Twin: h.declared.twin, Aliases: h.declared.aliases})
 				r.check(err)
 			}
 			for turbine := 1; turbine <= r.turbines; turbine++ {

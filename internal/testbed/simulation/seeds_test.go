@@ -41,7 +41,7 @@ func playSeed(t *testing.T, seed uint64, allowed []kind) {
 		playEvents(t, seed, allowed)
 	case firstOfSettings, firstOfCalmSettings:
 		playSettings(t, seed, allowed)
-	case firstOfBridges:
+	case firstOfBridges, firstOfFixedAliases:
 		playBridges(t, seed, allowed)
 	case firstOfCourses:
 		playCourses(t, seed, allowed)

@@ -11,6 +11,7 @@ import (
 
 	"github.com/eclipse/paho.golang/packets"
 
+	"github.com/windsnap/windsnap/api"
 	"github.com/windsnap/windsnap/internal/sample"
 )
 
@@ -18,9 +19,22 @@ import (
 // The bridge may have a pool of connections, and lets messages overtake each other. The node is born only when asked, so a move parks its data.
 const firstOfBridges = 78_000_000
 
+// From this one on, for a million, the bridges have one connection, keep the order, and relay no commands. Aliases are declared fixed, and imports move sensors.
+const firstOfFixedAliases = 978_000_000
+
+func hasFixedAliases(seed uint64) bool { return seed/1_000_000 == firstOfFixedAliases/1_000_000 }
+
 func playBridges(t *testing.T, seed uint64, allowed []kind) {
 	allowed = slices.DeleteFunc(slices.Clone(allowed), func(k kind) bool { return isProtocol(k) || k == clocks })
-	play(t, draw(seed, append(allowed, kind(sparkplug))), nil, nil)
+	s := draw(seed, append(allowed, kind(sparkplug)))
+	if !hasFixedAliases(seed) {
+		play(t, s, nil, nil)
+		return
+	}
+	for i := range s.gateways {
+		s.gateways[i].declared.quality, s.gateways[i].declared.aliases = api.QualityOPCClassic, api.AliasesFixed
+	}
+	playMoves(t, s)
 }
 
 // bridge is what lies between such a node and the edges.
@@ -40,6 +54,9 @@ type bridge struct {
 
 // newBridge returns nil for the other seeds.
 func (w *sparkplugWire) newBridge() *bridge {
+	if hasFixedAliases(w.run.seed) {
+		return &bridge{rng: rand.New(rand.NewPCG(w.run.seed, uint64(w.turbine))), pool: []*broker{{fieldSender: w.fieldSender}}}
+	}
 	if w.run.seed/1_000_000 != firstOfBridges/1_000_000 {
 		return nil
 	}
@@ -72,7 +89,7 @@ func (w *sparkplugWire) relay(ctx context.Context, addr string, message []*readi
 			return nil, err
 		}
 		next := 0
-		if b.rng.IntN(5) == 0 {
+		if b.rng.IntN(5) == 0 && !hasFixedAliases(w.run.seed) {
 			next = b.rng.IntN(min(len(b.queue), 3))
 		}
 		p, on := b.queue[next], b.pool[b.rng.IntN(len(b.pool))]
@@ -184,6 +201,11 @@ func (w *sparkplugWire) joinPool(ctx context.Context, addr string) (err error) {
 		w.stays.begin(addr)
 		hello := &packets.Connect{ProtocolName: "MQTT", ProtocolVersion: 5, CleanStart: true, ClientID: fmt.Sprint(w.gateway.addr, " ", i), Properties: &packets.Properties{}}
 		commands := &packets.Subscribe{PacketID: 1, Subscriptions: []packets.SubOptions{{Topic: "spBv1.0/+/NCMD/+"}}, Properties: &packets.Properties{}}
+		if hasFixedAliases(w.run.seed) {
+			hello.Password, hello.PasswordFlag = []byte(w.token()), true
+			hello.WillFlag, hello.WillTopic, hello.WillMessage, hello.WillProperties = true, "$SYS/broker/connection/site/state", []byte("0"), &packets.Properties{}
+			commands.Subscriptions[0].Topic = "windsnap/errors"
+		}
 		if _, err := member.ask(ctx, hello); err != nil {
 			return err
 		}
