@@ -112,7 +112,7 @@ func TestABusyEdgeStillReadsTheLastBatchesOfAGatewayThatHasDied(t *testing.T) {
 	_, err = conn.Write(batch(2).Append(batch(1).Append(nil)))
 	must(t, err)
 	must(t, raw.Close())
-	time.Sleep(2500 * time.Millisecond) // The edge fails to send a status, and those batches become a backlog.
+	time.Sleep(12 * time.Second) // The edge fails to send a status, and those batches become a backlog.
 	close(edge.goOn)
 	for i := range sample.Time(2) {
 		select {

@@ -34,8 +34,6 @@ const (
 	patience = 30 * time.Second
 	// turnPatience is the longest that a batch waits at the gate. A gateway leaves after 3 s with no acknowledgement.
 	turnPatience = 1500 * time.Millisecond
-	// lastPatience is for reading what a gateway sent before it hung up. It has most often sent that to another edge too.
-	lastPatience = 10 * time.Second
 	// complainEvery spaces the errors about unknown sensors.
 	complainEvery  = 10 * sample.Second
 	maxConnections = 4096
@@ -398,10 +396,10 @@ func (g *gateway) beat() {
 	}
 }
 
-// close sends the gateway away. One that has hung up may have stopped for good, so what it sent is still read.
+// close sends the gateway away. One that has hung up may have stopped for good, so what it sent is still read, to the stream's end.
 func (g *gateway) close() {
 	g.isClosed.Store(true)
-	if !socket.HasEnded(g.socket) || g.conn.SetReadDeadline(time.Now().Add(lastPatience)) != nil {
+	if !socket.HasEnded(g.socket) {
 		g.conn.Close()
 	}
 }
