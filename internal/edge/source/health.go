@@ -2,26 +2,15 @@ package source
 
 import (
 	"fmt"
-	"slices"
 	"time"
 
 	"github.com/windsnap/windsnap/internal/edge/log"
 	"github.com/windsnap/windsnap/internal/edge/series"
 	"github.com/windsnap/windsnap/internal/sample"
-	"github.com/windsnap/windsnap/internal/sample/column"
 )
 
 // lately is how long ago a sensor may have sent, and still count as sending.
 const lately = 15 * sample.Second
-
-// recountAfter is how long a count stands if some of its group's sensors have no value.
-const recountAfter = 2 * sample.Second
-
-// valued is how many of a report-on-change group's sensors have lately had a value, and until when that count stands.
-type valued struct {
-	count int
-	until sample.Time
-}
 
 // alike is some of a turbine's periodic groups that are counted over the same time.
 type alike struct {
@@ -35,6 +24,8 @@ func reachOf(shape series.Shape) sample.Time { return max(lately, missedSamples*
 // Sensors counts the sensors whose source stages are on this edge, and those of them that are sending.
 // A report-on-change sensor counts while its value holds, unless periodic sensors show that all has fallen silent.
 func (s *Stages) Sensors() (seen, due int) {
+	s.counting <- struct{}{} // Those who ask meanwhile find the counts fresh.
+	defer func() { <-s.counting }()
 	now, hasPeriodic := time.Now(), false
 	shapes, overdue := map[alike][]series.Shape{}, map[sample.Group][]int{}
 	var uncounted []*channel
@@ -65,7 +56,10 @@ func (s *Stages) Sensors() (seen, due int) {
 	for key, list := range shapes {
 		seen += s.sending(key.turbine, list, key.reach, overdue)
 	}
-	return seen + s.holding(uncounted), due
+	for _, c := range uncounted {
+		seen += c.countValued()
+	}
+	return seen, due
 }
 
 func kindsOf(shapes []series.Shape) (kinds sample.Kinds) {
@@ -73,38 +67,6 @@ func kindsOf(shapes []series.Shape) (kinds sample.Kinds) {
 		kinds = kinds.Or(sample.KindsOf(shape.Kind))
 	}
 	return kinds
-}
-
-// holding counts the report-on-change sensors of which rules have lately had a value.
-func (s *Stages) holding(channels []*channel) (total int) {
-	for _, c := range channels {
-		c.lock()
-		before, all, now := c.valued.count, c.shape.Present().Sensors, sample.Now()
-		c.unlock()
-		count, since := 0, now
-		if before == all { // Values are restated each second, so two seconds show that they all still hold.
-			count, since = c.held(sample.Span{From: now - 2*column.RestateEvery, To: now})
-		}
-		if count < all {
-			count, since = c.held(sample.Span{From: now - lately, To: now})
-		}
-		until := since + lately
-		if count < all {
-			until = min(until, now+recountAfter)
-		}
-		c.lock()
-		c.valued = valued{count, until}
-		c.unlock()
-		total += count
-	}
-	return total
-}
-
-// held counts a report-on-change group's sensors that have a value in a span. Each has one at since, or later.
-func (c *channel) held(span sample.Span) (count int, since sample.Time) {
-	entries := c.Keeper.Local(log.Query{Turbine: c.group.Turbine, Kinds: sample.KindsOf(c.group.Kind), Span: span}).Entries
-	held, since := series.Held(entries, c.shape.Present(), span)
-	return len(slices.DeleteFunc(held, func(has bool) bool { return !has })), since
 }
 
 func (c *channel) isInCatalog() bool {

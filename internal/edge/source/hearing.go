@@ -73,7 +73,7 @@ func (l *lane) noteHeard(now time.Time, e *log.Entry) {
 		if !e.Kinds.Has(c.group.Kind) {
 			continue
 		}
-		if e.Flags&log.Changes != 0 && c.valued.count < c.shape.Present().Sensors {
+		if e.Flags&log.Changes != 0 && !c.replaysIdly && c.valued.count < c.shape.Present().Sensors {
 			c.valued.until = 0
 		}
 		c.hearing.heard(now)

@@ -14,6 +14,13 @@ func (s *Stages) BytesHeldFor(g sample.Group) int64 {
 	return bytesBehind(reflect.ValueOf([]any{c.feed, c.watch, &c.sifted}), map[uintptr]bool{})
 }
 
+// StallCarries keeps a group's from being made, until it is resumed.
+func (s *Stages) StallCarries(g sample.Group) (resume func()) {
+	c := s.channel(g)
+	c.carrying <- struct{}{}
+	return func() { <-c.carrying }
+}
+
 // bytesBehind counts what a value points to, and leaves out spare capacity.
 func bytesBehind(v reflect.Value, seen map[uintptr]bool) (bytes int64) {
 	switch v.Kind() {

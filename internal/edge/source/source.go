@@ -79,6 +79,8 @@ type Stages struct {
 	standIn *mesh.Method[standInRequest, []pullReply]
 	rescuer *keep.Rescuer
 
+	counting chan struct{} // Full while Sensors runs.
+
 	table atomic.Pointer[route.Table]
 	lanes atomic.Pointer[[]*lane] // By turbine.
 
@@ -100,7 +102,7 @@ func New(opts Options) *Stages {
 	signal := func() chan struct{} { return make(chan struct{}, 1) }
 	s := &Stages{
 		host:     &host{Options: opts, recorder: recorder.New(opts.Self), feedsDue: signal(), pastDue: signal(), reportDue: signal()},
-		reported: make(chan struct{}), listed: signal(),
+		reported: make(chan struct{}), listed: signal(), counting: signal(),
 		owing: signal(), received: chans.NewInbox[[]byte](MostWaiting), roused: chans.NewInbox[sample.Group](MostWaiting),
 	}
 	s.lanes.Store(new([]*lane))
