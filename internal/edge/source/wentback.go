@@ -26,16 +26,21 @@ func mayMoveInto(w series.Wait) sample.Span {
 
 // openWaits returns those whose samples may yet move forward, into a span of a channel.
 func (c *channel) openWaits(span sample.Span) (open []series.Wait) {
-	var undated []state.Undated
-	c.Ledger.Read(func(farm *state.State) { undated = farm.Undated })
+	var all, undated []state.Undated
+	c.Ledger.Read(func(farm *state.State) { all = farm.Undated })
+	for i := range all {
+		if all[i].Group.Turbine == c.turbine {
+			undated = append(undated, all[i])
+		}
+	}
 	c.lock()
 	defer c.unlock()
 	for hole, w := range c.waits.unreported {
-		undated = append(slices.Clip(undated), undatedOf(hole.Group, w.Wait))
+		undated = append(undated, undatedOf(hole.Group, w.Wait))
 	}
 	for i := range undated {
 		u := &undated[i]
-		if u.Group.Turbine != c.group.Turbine || c.hasOutlived(u) || mayMoveInto(waitOf(u)).Clip(span).Empty() {
+		if c.hasOutlived(u) || mayMoveInto(waitOf(u)).Clip(span).Empty() {
 			continue
 		}
 		isUnread := len(c.readers) == 0 && !c.dates.batched.Has(c.group.Kind)
