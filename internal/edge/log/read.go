@@ -17,8 +17,9 @@ type Query struct {
 	Arrived bool // Also the entries that arrived in the span, whatever their own.
 	// Heard, if set beside Arrived, takes that span's place for arrivals. The entries that are wanted for no more are abridged.
 	Heard *sample.Span `cbor:",omitempty"`
-	// Bare leaves out the entries' data. That is still checked for damage.
-	Bare bool
+	// Bare leaves out the entries' data. That is still checked for damage, unless Unchecked is set too.
+	Bare      bool
+	Unchecked bool `cbor:",omitempty"`
 	// OnlyField leaves out batches.
 	OnlyField bool `cbor:",omitempty"`
 	// InTurn asks the log's keeper to take a turn from the scheduler.
@@ -193,7 +194,7 @@ func (r *reading) readSpan() error {
 }
 
 func (r *reading) take(v *view, wanted []sample.Kinds) {
-	v.isBare = r.Bare
+	v.isBare, v.isUnchecked = r.Bare, r.Bare && r.Unchecked
 	loaded, damaged := r.log.load(v, wanted)
 	r.abridge(loaded)
 	r.loaded = append(r.loaded, loaded)

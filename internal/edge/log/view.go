@@ -18,7 +18,9 @@ var errSifted = errors.New("the block has been sifted")
 
 // view reads one part, from memory or from its block, with no lock held.
 type view struct {
-	isBare  bool // Its reader wants no data.
+	// Its reader may want no data, or not even to know whether that is damaged.
+	isBare, isUnchecked bool
+
 	segment *segment
 	part    *part
 	// records are whole if the part was in memory. Otherwise open reads them, with no data.
@@ -99,6 +101,8 @@ func (l *Log) load(v *view, wanted []sample.Kinds) (loaded []*record, damaged []
 	var data [][]byte
 	if v.file != nil {
 		data, damaged = make([][]byte, len(v.records)), make([]sample.Kinds, len(v.records))
+	}
+	if v.file != nil && !v.isUnchecked {
 		l.loadChunks(v, wanted, data, damaged)
 		l.loadBundles(v, wanted, data, damaged)
 	}

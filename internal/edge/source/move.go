@@ -73,14 +73,23 @@ func (l *look) take(ctx context.Context) (done bool) {
 
 // date moves what has arrived up to some time, and reports whether it could.
 func (l *look) date(ctx context.Context, through sample.Time, isLast bool) bool {
-	c := l.correct(ctx, through)
+	of, arrived := l.subject(), sample.Span{From: l.lastHeard() - lookBefore, To: through}
+	if of.own == "" {
+		return true
+	}
+	headers := l.gather(ctx, log.Query{Kinds: of.kinds, Span: arrived, Bare: true, Unchecked: true}, of.terms.Clocks)
+	if l.isPlain(ctx, of, headers) {
+		return true
+	}
+	bytes := samplesIn(headers, of.shapes) * gatheredSize
+	c := l.correct(ctx, arrived, bytes)
 	// Offsets go first. Takers then misdate no more, and if another lane's primary has measured the same error, its figure stands.
 	if c != nil && len(c.Clocks) > 0 && isLast {
 		l.changed = true
 		if !l.post(ctx, c.Clocks) {
 			return false
 		}
-		c = l.correct(ctx, through)
+		c = l.correct(ctx, arrived, bytes)
 	}
 	if c == nil || !l.move(ctx, c) {
 		return false
@@ -94,8 +103,9 @@ func (l *look) date(ctx context.Context, through sample.Time, isLast bool) bool 
 func (l *look) reach(ctx context.Context) (through sample.Time, isLast bool) {
 	const mostBytes = 8 << 20
 	first, now, bytes := l.since+longestLook, sample.Now(), 0
-	for from := first; from < now-longestLook && l.kinds != ""; from += longestLook {
-		between := sample.Span{From: from, To: min(from+longestLook, now-longestLook)}
+	// Its steps begin short, since a backlog may be coming at many times the clock's pace.
+	for between := (sample.Span{From: first, To: first}); between.To < now-longestLook && l.kinds != ""; {
+		between = sample.Span{From: between.To, To: min(between.To+min(2*between.Len()+5*sample.Second, longestLook), now-longestLook)}
 		for _, e := range l.Keeper.Gather(ctx, log.Query{Turbine: l.turbine, Kinds: l.kinds, Span: between, Arrived: true}).Entries {
 			bytes += len(e.Only(l.kinds).Data)
 		}
@@ -111,7 +121,7 @@ func (l *look) reach(ctx context.Context) (through sample.Time, isLast bool) {
 func (l *look) ofLiveKinds(ctx context.Context) *look {
 	live := &look{lane: l.lane, stages: l.stages, table: l.table, since: sample.Now() - 2*longestLook}
 	before := sample.Span{From: live.since - sample.Minute, To: live.since}
-	for _, e := range l.Keeper.Gather(ctx, log.Query{Turbine: l.turbine, Kinds: l.kinds, Span: before, Arrived: true}).Entries {
+	for _, e := range l.Keeper.Gather(ctx, log.Query{Turbine: l.turbine, Kinds: l.kinds, Span: before, Arrived: true, Bare: true, Unchecked: true}).Entries {
 		if e.Form == log.Batch || e.Flags == 0 && dating.OnTime(e.Arrived-e.Span.To, 0) {
 			live.kinds = live.kinds.Or(e.Kinds.And(l.kinds))
 		}
@@ -119,10 +129,12 @@ func (l *look) ofLiveKinds(ctx context.Context) *look {
 	return live
 }
 
-// correct returns nil if ctx ends.
-func (l *look) correct(ctx context.Context, through sample.Time) *series.Correction {
+// correct holds about some bytes. It returns nil if ctx ends.
+func (l *look) correct(ctx context.Context, arrived sample.Span, bytes int) *series.Correction {
+	ctx, leave := sched.Hold(ctx, bytes)
+	defer leave()
 	return l.workOut(ctx, series.Correct, func(kinds sample.Kinds, clocks []records.Clock) []log.Entry {
-		return l.gather(ctx, kinds, sample.Span{From: l.lastHeard() - lookBefore, To: through}, clocks)
+		return l.gather(ctx, log.Query{Kinds: kinds, Span: arrived}, clocks)
 	})
 }
 
@@ -139,42 +151,58 @@ func (l *look) lastHeard() sample.Time {
 // corrector is series.Correct, or one like it.
 type corrector func([]log.Entry, []series.Shape, series.Lineages, sample.Kinds, dating.Terms, sample.Time) *series.Correction
 
-// workOut returns the correction of this edge's lanes, for the entries that read gives of some kinds.
-func (l *look) workOut(ctx context.Context, correct corrector, read func(sample.Kinds, []records.Clock) []log.Entry) *series.Correction {
+// subject is what a look goes by.
+type subject struct {
+	own, kinds sample.Kinds // Those that it may move, and those that it reads.
+	shapes     []series.Shape
+	lineages   series.Lineages
+	terms      dating.Terms
+}
+
+func (l *look) subject() *subject {
 	_, own := l.kindsOf(l.table, l.turbine)
-	all := l.kinds
-	if own = own.And(all); own == "" {
-		return new(series.Correction)
+	of := &subject{own: own.And(l.kinds), kinds: l.kinds, terms: dating.Terms{Settled: l.since}}
+	if of.own == "" {
+		return of
 	}
-	var shapes []series.Shape
 	var onChange sample.Kinds
-	for kind := range all.All() {
-		shapes = append(shapes, l.table.Shape(sample.Group{Turbine: l.turbine, Kind: kind}))
-		if shapes[len(shapes)-1].OnChange {
+	for kind := range l.kinds.All() {
+		of.shapes = append(of.shapes, l.table.Shape(sample.Group{Turbine: l.turbine, Kind: kind}))
+		if of.shapes[len(of.shapes)-1].OnChange {
 			onChange = onChange.Or(sample.KindsOf(kind))
 		}
 	}
-	if !own.Meets(onChange) { // Only changes go by other lanes' samples.
-		all = own.Or(onChange)
-		shapes = slices.DeleteFunc(shapes, func(shape series.Shape) bool { return !own.Has(shape.Kind) })
+	if !of.own.Meets(onChange) { // Only changes go by other lanes' samples.
+		of.kinds = of.own.Or(onChange)
+		of.shapes = slices.DeleteFunc(of.shapes, func(shape series.Shape) bool { return !of.own.Has(shape.Kind) })
 	}
-	lineages := series.LineagesOf(l.table.Former, l.table.Catalog, l.table.Farm, l.turbine)
-	terms := dating.Terms{Settled: l.since}
-	l.Ledger.Read(func(farm *state.State) { terms.Clocks = farm.Clocks[l.turbine] })
-	entries := read(all.Or(lineages.Kinds()), terms.Clocks)
+	of.lineages = series.LineagesOf(l.table.Former, l.table.Catalog, l.table.Farm, l.turbine)
+	of.kinds = of.kinds.Or(of.lineages.Kinds())
+	l.Ledger.Read(func(farm *state.State) { of.terms.Clocks = farm.Clocks[l.turbine] })
+	return of
+}
+
+// workOut returns the correction of this edge's lanes, for the entries that read gives of some kinds.
+func (l *look) workOut(ctx context.Context, correct corrector, read func(sample.Kinds, []records.Clock) []log.Entry) *series.Correction {
+	of := l.subject()
+	if of.own == "" {
+		return new(series.Correction)
+	}
+	entries := read(of.kinds, of.terms.Clocks)
 	turn, err := sched.Take(ctx)
 	if err != nil {
 		return nil
 	}
 	defer turn.Leave()
-	terms.Yield = turn.Yield
-	return correct(entries, shapes, lineages, own, terms, sample.Now())
+	of.terms.Yield = turn.Yield
+	return correct(entries, of.shapes, of.lineages, of.own, of.terms, sample.Now())
 }
 
-// gather returns what arrived in a span, and what lies among its samples: their voids, and the originals of its resends.
-func (l *look) gather(ctx context.Context, kinds sample.Kinds, arrived sample.Span, clocks []records.Clock) []log.Entry {
+// gather returns what arrived in a query's span, and what lies among its samples: their voids, and the originals of its resends.
+func (l *look) gather(ctx context.Context, query log.Query, clocks []records.Clock) []log.Entry {
 	const mostSpans = 16
-	query := log.Query{Turbine: l.turbine, Kinds: kinds, Span: arrived, Arrived: true, OnlyField: true}
+	arrived := query.Span
+	query.Turbine, query.Arrived, query.OnlyField = l.turbine, true, true
 	entries := l.Keeper.Gather(ctx, query).Entries
 	var past sample.Spans
 	shifts := lastSteps(clocks)

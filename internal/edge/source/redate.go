@@ -34,7 +34,7 @@ const (
 	lookAgainFor = 15 * sample.Minute
 	// headStart puts a look ahead of the reviews and pulls of its doubt's time, which wait for it.
 	headStart = sample.Minute
-	// looksTogether bounds memory, since each look holds all that it has read. The scheduler shares out the processors.
+	// looksTogether bounds the headers that looks hold. The scheduler shares out the processors, and the room for samples.
 	looksTogether = 8
 )
 
@@ -62,6 +62,9 @@ type misdated struct {
 	goesOn       bool             // The last look was too long, and has left its rest to the next.
 	copies       map[copyKey]bool // Those that are being logged.
 	mend         mending
+	// searches is those of the last look that found no evidence.
+	searches   []searched
+	searchedAt sample.Time
 }
 
 // note takes an entry, and reports whether watches are to have it.
@@ -138,6 +141,9 @@ func (s *Stages) runRedating(ctx context.Context) {
 		var due []dueLook
 		for l := range s.each {
 			l.dates.noteClocks(clocks[l.turbine], now)
+			if now-l.dates.searchedAt > searchKeptFor {
+				l.dates.searches = nil
+			}
 			l.dates.backlogs.recall(l.turbine, past)
 			l.dates.backlogs.follow(l.turbine, undated, now)
 			if l.checkWatches(now); !led || table == nil || l.dates.began != 0 {
