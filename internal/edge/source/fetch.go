@@ -141,7 +141,12 @@ func (c *channel) read(ctx context.Context, span sample.Span, heard bool) series
 			return c.readFrom(ctx, had, span, false)
 		}
 	}
-	had := c.entries(ctx, span, heard)
+	var had *found
+	if heard {
+		had = c.heardEntries(ctx, span)
+	} else {
+		had = c.entries(ctx, span, false)
+	}
 	had.isForRules = !isForRecords(ctx)
 	return c.readFrom(ctx, had, span, heard)
 }

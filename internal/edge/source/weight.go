@@ -5,6 +5,7 @@ import (
 
 	"github.com/windsnap/windsnap/internal/edge/log"
 	"github.com/windsnap/windsnap/internal/edge/sched"
+	"github.com/windsnap/windsnap/internal/edge/series"
 	"github.com/windsnap/windsnap/internal/sample"
 )
 
@@ -44,4 +45,16 @@ func (c *channel) awaitSeenAside(ctx context.Context, index uint64) (hasSeen boo
 		sched.Unheld(ctx, func() { hasSeen = c.awaitSeen(ctx, index) })
 	}
 	return hasSeen
+}
+
+// heardEntries is entries, for a read with hearings. Of a periodic kind's that lie elsewhere, it has only what those need.
+func (c *channel) heardEntries(ctx context.Context, span sample.Span) *found {
+	if c.shape.OnChange {
+		return c.entries(ctx, span, true)
+	}
+	query := log.Query{
+		Turbine: c.group.Turbine, Kinds: sample.KindsOf(c.group.Kind), Span: c.around(span), InTurn: true,
+		Arrived: true, Heard: new(series.Arrivals(span)),
+	}
+	return c.ask(ctx, query, span)
 }

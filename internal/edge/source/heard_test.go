@@ -1,0 +1,51 @@
+package source_test
+
+import (
+	"sync/atomic"
+	"testing"
+
+	"github.com/windsnap/windsnap/internal/edge/edgetest"
+	"github.com/windsnap/windsnap/internal/edge/log"
+	"github.com/windsnap/windsnap/internal/edge/series"
+	"github.com/windsnap/windsnap/internal/sample"
+)
+
+// backlogOf returns a field gateway's entry for a span of the nacelle, as it arrives now.
+func backlogOf(span sample.Span) log.Entry {
+	var readings []series.Reading
+	for t := span.From + edgetest.Period; t <= span.To; t += edgetest.Period {
+		readings = append(readings, series.Reading{Time: t, Value: 20})
+	}
+	return log.Entry{
+		Turbine: 1, Form: log.Field, Arrived: sample.Now(), Span: span,
+		Kinds: sample.KindsOf(nacelle.Kind), Data: log.AppendSection(nil, nacelle.Kind, series.AppendReadings(nil, readings)),
+	}
+}
+
+func TestAFetchOfHearingsHoldsNoMoreOfABacklogThatCameTenTimesAsFast(t *testing.T) {
+	log.BytesRead = new(atomic.Int64)
+	defer func() { log.BytesRead = nil }()
+	for _, form := range []log.Form{log.Field, log.Batch} {
+		cost := func(pace sample.Time) (bytes int64) {
+			story(t, func(f *farm) {
+				f.SetRule("read nacelle temp | alert if silent for 10s")
+				f.route(edges...)
+				for s := range sample.Time(10) {
+					f.runUntil(s + 1)
+					span := f.span(-500+s*pace, -500+(s+1)*pace)
+					f.keep("c", map[log.Form]log.Entry{log.Field: backlogOf(span), log.Batch: edgetest.Batch(1, span)}[form])
+				}
+				f.runUntil(20)
+				before := log.BytesRead.Load()
+				stretch, err := f.stages["c"].Fetch(f.t.Context(), nacelle, f.span(3, 7), true, f.lateAt())
+				if bytes = log.BytesRead.Load() - before; err != nil || len(edgetest.Times(stretch.Hearings())) != 4 {
+					t.Errorf("it was heard at %v: %v", edgetest.Times(stretch.Hearings()), err)
+				}
+			})
+			return bytes
+		}
+		if slow, fast := cost(4), cost(40); fast > slow {
+			t.Errorf("form %d: it reads %d bytes, and then %d", form, slow, fast)
+		}
+	}
+}
