@@ -55,11 +55,22 @@ func TestASlowInputsLongWarmUpPutsItsReviewBehindNoFastOnesShortOne(t *testing.T
 	})
 }
 
+// fillRoom leaves none for reads of the past, until the call of what it returns.
+func (f *farm) fillRoom() (end func()) {
+	_, leave := sched.Hold(sched.As(f.runner.ctx, sched.Past), 2*f.Cores()*sched.RoomPerCore)
+	return leave
+}
+
 func TestSpansThatAreListedWhileAReviewWaitsAreReadWithIt(t *testing.T) {
+	t.Run("for a turn", func(t *testing.T) { wantOneReview(t, func(f *farm) func() { return f.crowd(-time.Hour) }) })
+	t.Run("for room", func(t *testing.T) { wantOneReview(t, (*farm).fillRoom) })
+}
+
+func wantOneReview(t *testing.T, holdUp func(*farm) (end func())) {
 	for _, spans := range []sample.Time{2, 20} {
 		story(t, hot, func(f *farm) {
 			f.runUntil(200)
-			end, before := f.crowd(-time.Hour), f.fetches.Load()
+			end, before := holdUp(f), f.fetches.Load()
 			for s := range spans {
 				f.list(1, 100+s, 101+s)
 				f.runUntil(201 + s)

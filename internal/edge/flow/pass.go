@@ -1,6 +1,7 @@
 package flow
 
 import (
+	"cmp"
 	"context"
 	"math"
 	"slices"
@@ -29,7 +30,9 @@ import (
 const (
 	// A leg goes beyond what was asked by as much again, or by detour, where others need that. So a limit doesn't wait for an hour's mean.
 	detour = sample.Minute
-	// keptBytes bounds the legs that wait for slower runs. With more, those fetch their own.
+	// mostSteps is how many of its task's steps a leg may have, since a task with many inputs has a leg of each.
+	mostSteps = 8
+	// keptBytes bounds the legs that wait for runs. With more, those that are far behind fetch their own, and no leg has more than was asked.
 	keptBytes = 96 << 20
 )
 
@@ -57,7 +60,7 @@ type rider struct {
 	// It takes the legs whose numbers are above after. Those above joined were begun during its ride.
 	after, joined uint64
 	left          sample.Span // What it expects to ask for.
-	awaited       *sched.Job  // That of the last leg that it has asked for.
+	current       *leg        // The last that it has asked for, until it has passed that.
 }
 
 // leg is one fetch. Its span shrinks to what came, and the rest is set, before came is closed.
@@ -184,8 +187,8 @@ func (own *ride) raise(ctx context.Context) {
 	own.runner.passes.mu.Lock()
 	defer own.runner.passes.mu.Unlock()
 	for _, one := range own.riders {
-		if one != nil && one.awaited != nil {
-			one.awaited.Raise(ctx)
+		if one != nil && one.current != nil {
+			one.current.job.Raise(ctx)
 		}
 	}
 }
@@ -195,7 +198,7 @@ func (own *ride) legFor(ctx context.Context, input int, span sample.Span) (chose
 	r, one := own.runner, own.riders[input]
 	r.passes.mu.Lock()
 	defer r.passes.mu.Unlock()
-	defer func() { one.awaited = chosen.job }()
+	defer func() { one.current = chosen }()
 	one.left = sample.Span{From: span.From, To: max(one.left.To, span.To)}
 	// A live alert waits for no leg that is on its way through lower classes' queues, and for no other run's samples.
 	class := sched.NeedOf(ctx).Class
@@ -213,8 +216,8 @@ func (own *ride) legFor(ctx context.Context, input int, span sample.Span) (chose
 	}
 	rate := state.Rate(own.spec.catalog, own.spec.farm, one.id.Group)
 	l := &leg{number: math.MaxUint64, class: class, span: span, came: make(chan struct{})}
-	if class > sched.Live {
-		l.span = one.widen(span, strideOf(rate).usual)
+	if class > sched.Live && r.passes.size <= keptBytes {
+		l.span = one.widen(span, strideOf(max(rate, own.spec.rate/mostSteps)).usual)
 	}
 	one.legs = append(one.legs, l)
 	ctx, l.job = sched.NewJob(sched.Like(r.ctx, ctx))
@@ -278,8 +281,35 @@ func (r *Runner) fetchLeg(ctx context.Context, p *pass, id channelID, l *leg, se
 		l.span.To, l.fetched = stretch.Span.To, fetched{Stretch: &stretch, values: values, isEnd: stretch.Span.To < asked.To}
 		l.size = cap(stretch.Runs) + cap(stretch.Heard)
 	}
-	if r.passes.size += l.size; l.span.Empty() || r.passes.size > keptBytes || len(p.riders) == 0 {
-		p.legs, r.passes.size = without(p.legs, l), r.passes.size-l.size
+	if r.passes.size += l.size; l.span.Empty() || len(p.riders) == 0 {
+		r.passes.drop(p, l)
+	}
+	if r.passes.size > keptBytes {
+		r.passes.makeRoom()
+	}
+}
+
+// drop needs all.mu held.
+func (all *passes) drop(p *pass, l *leg) { p.legs, all.size = without(p.legs, l), all.size-l.size }
+
+// makeRoom drops the oldest of the legs that no run has reached. One that is on a leg would fetch all the rest of it again at each step.
+// The caller holds all.mu.
+func (all *passes) makeRoom() {
+	type kept struct {
+		*leg
+		of *pass
+	}
+	var spare []kept
+	for _, p := range all.byChannel {
+		for _, l := range p.legs {
+			if l.Stretch != nil && !slices.ContainsFunc(p.riders, func(one *rider) bool { return one.current == l }) {
+				spare = append(spare, kept{l, p})
+			}
+		}
+	}
+	slices.SortFunc(spare, func(a, b kept) int { return cmp.Compare(a.number, b.number) })
+	for ; len(spare) > 0 && all.size > keptBytes*3/4; spare = spare[1:] {
+		all.drop(spare[0].of, spare[0].leg)
 	}
 }
 
@@ -291,7 +321,9 @@ func (own *ride) take(one *rider, l *leg, span sample.Span) fetched {
 	span.To, own.latest = max(span.From, min(span.To, l.span.To)), max(own.latest, l.number)
 	all := &own.runner.passes
 	all.mu.Lock()
-	one.left.From = span.To
+	if one.left.From = span.To; span.To >= l.span.To {
+		one.current = nil
+	}
 	all.trim(one.pass)
 	all.mu.Unlock()
 	return fetched{Stretch: partOf(l.Stretch, span), values: l.values, leg: l.number, isEnd: l.isEnd && l.number > one.joined}

@@ -193,6 +193,8 @@ func (r *Runner) review(t *task, build func() *review) {
 	ctx := t.reviewDue(v, min(t.judgedThrough(), v.agreesFrom))
 	t.mu.Unlock()
 	isOutdated := false
+	_, leave := sched.Hold(ctx, 0) // Its legs would wait behind the same reads, while more is listed.
+	leave()
 	sched.Do(ctx, func() { build, isOutdated = r.beginAnew(t) })
 	if r.farm.Steady() < v.asked {
 		v.took = sample.Now() - v.asked

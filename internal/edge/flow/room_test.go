@@ -48,3 +48,26 @@ func TestAnEdgeThatTakesOverReadsNoMoreAtOnceThanItHasRoomFor(t *testing.T) {
 		})
 	}
 }
+
+// Legs that other runs have yet to pass may take all the room that there is for those.
+func TestALongReadFetchesEachSampleOnceThoughNoLegCanBeKept(t *testing.T) {
+	for _, length := range []sample.Time{100, 1000} {
+		story(t, "read nacelle temp | alert if silent for 10s", func(f *farm) {
+			f.runUntil(length + 10)
+			r, whole := f.runner, f.span(0, length)
+			task, before := r.placed.Load().list[0], f.decoded.Load()
+			task.mu.Lock()
+			ride := r.join(task, whole)
+			task.mu.Unlock()
+			r.passes.mu.Lock()
+			r.passes.size += keptBytes
+			r.passes.mu.Unlock()
+			for rest := whole; !rest.Empty(); {
+				rest.From = ride.fetch(r.ctx, nil, []sample.Span{{From: rest.From, To: rest.From + 5*second}})[0].Span.To
+			}
+			if read := sample.Time(f.decoded.Load() - before); read != whole.Len() {
+				t.Errorf("for %d s it has read %.0f", length, read.Seconds())
+			}
+		})
+	}
+}

@@ -31,18 +31,41 @@ func Read(entries []log.Entry, shape Shape, span sample.Span, heard bool) Stretc
 	rest, context := span, sample.Span{From: -sample.Forever}
 	for i := range chains {
 		known := chains[i].known
+		chains[i].untimely = untimely
+		chained := chains[i].readIn(own, known, heard)
 		if before := (sample.Span{From: rest.From, To: known.From}); !before.Empty() {
 			context.To = known.From + shape.margin()
-			parts = append(parts, readAny(bearingOn(entries, context), shape, before, heard, untimely...))
+			part := readAny(bearingOn(entries, context), shape, before, heard, untimely...)
+			if part.hasUnprovedBefore(&chained) { // What proves the chain's times may prove those too.
+				context.To = Around(shape, before).To
+				part = readAny(bearingOn(entries, context), shape, before, heard, untimely...)
+			}
+			parts = append(parts, part)
 		}
-		chains[i].untimely = untimely
-		parts = append(parts, chains[i].readIn(own, known, heard))
+		parts = append(parts, chained)
 		rest.From, context = known.To, sample.Span{From: known.To - shape.paceShown(), To: sample.Forever}
 	}
 	if !rest.Empty() {
 		parts = append(parts, readAny(bearingOn(entries, context), shape, rest, heard, untimely...))
 	}
 	return joined(parts)
+}
+
+// hasUnprovedBefore reports whether some sensor's times are unverified at a stretch's end, and not at the start of the next.
+func (s *Stretch) hasUnprovedBefore(next *Stretch) bool {
+	goesOn := func(sensor int) bool {
+		return slices.ContainsFunc(next.Caveats, func(c records.Caveat) bool {
+			return c.Timing == records.Unverified && c.Span.Has(s.Span.To+1) && c.First <= sensor && sensor < c.First+c.Count
+		})
+	}
+	for _, c := range s.Caveats {
+		for sensor := c.First; c.Timing == records.Unverified && c.Span.Has(s.Span.To) && sensor < c.First+c.Count; sensor++ {
+			if !goesOn(sensor) {
+				return true
+			}
+		}
+	}
+	return false
 }
 
 // bearingOn leaves out the plain field entries that lie outside a span.

@@ -10,6 +10,7 @@ func TestMain(m *testing.M) {
 	quick.Without(
 		"TestACarryStandsInForWhatCameBefore",
 		"TestAChainGivesWhatAGroupWould",
+		"TestAChainWithResendsGivesWhatAGroupWould",
 		"TestAFeedKeepsLittleOfABacklogButHearsAllOfIt",
 		"TestAFeedKeepsWhatIsUnsure",
 		"TestAFeedThatSkipsOldEntriesGivesTheSame",
@@ -18,6 +19,7 @@ func TestMain(m *testing.M) {
 		"TestAReadFarBehindItsArrivalsGoesThroughOnlyItsOwn",
 		"TestAStillGroupGivesWhatItsSensorsWould",
 		"TestAWaveformWithOneTimeIsKeptOnce",
+		"TestAbridgedEntriesAreHeardAsWholeOnesAre",
 		"TestAnEntryChangesNothingOutsideWhereItIsConfined",
 		"TestAnIdleFeedGivesNothing",
 		"TestCalmSwitchesAreSeldomLookedAt",

@@ -60,13 +60,21 @@ func (r *room) chainsIn(entries []log.Entry, shape Shape, span sample.Span) (cha
 		size += len(e.Data)
 	}
 	if len(near) > 0 && near[0].Form == log.Field && !shape.OnChange {
-		r.cells = slices.Grow(r.cells[:0], size/usualSize)
+		declared := shape.Sensors * int(min(span.Len()/max(1, shape.Period)+1, sample.Time(size))) // Copies take no room.
+		r.cells = slices.Grow(r.cells[:0], min(size/usualSize, 2*declared))
 	}
 	current := steady{shape: shape, cells: r.cells[:0], around: entries, others: sync.OnceValue(func() *group { return r.gather(entries, shape) })}
+	copies := repeated{from: span.From - margin}
 	for _, e := range near {
-		before := current
-		if _, extends := current.add(partOf(e)); !extends && !before.known.Empty() {
-			chains = append(chains, before)
+		news, isSifted := copies.newsIn(e, &current)
+		if !isSifted || len(news) > 0 {
+			before := current
+			current.decoded = news
+			if _, extends := current.add(partOf(e)); !extends {
+				if copies.reset(); !before.known.Empty() {
+					chains = append(chains, before)
+				}
+			}
 		}
 		current.outside.arrived = 0 // Read finds the hearings of the entries outside.
 		for i := range chains {

@@ -17,6 +17,7 @@ func TestMain(m *testing.M) {
 		"TestAChangeThatLandsWhileACarryIsMadeIsNotHidden",
 		"TestAChangeThatWentToTheWrongEdgeIsListedForAsLongAsItWasMissed",
 		"TestADoubtBeyondTheFrontierIsLoggedOnce",
+		"TestAFetchOfHearingsHoldsNoMoreOfABacklogThatCameTenTimesAsFast",
 		"TestAGatewayIsAliveAcrossAnImport",
 		"TestAKindThatIsLiveBeyondASpanWaitsForNoDates",
 		"TestAKindThatNobodySendsWaitsForNoDates",
@@ -43,6 +44,7 @@ func TestMain(m *testing.M) {
 		"TestAnIDThatComesBackDuringAnOutageHasItsValue",
 		"TestAnInheritedValueEndsWithTheEdgeThatHasItsConnection",
 		"TestGatewaysAtDifferentPacesBringNoLateInput",
+		"TestLooksAtAnOldBacklogReadEachSampleAboutOnce",
 		"TestNoCarryHidesAChangeWheneverItLands",
 		"TestNoCarryPassesABirthThatIsUndecided",
 		"TestOnlyItsOwnGatewaysDoubtTakesBackASilence",
@@ -52,6 +54,7 @@ func TestMain(m *testing.M) {
 		"TestSnapshotsWaitForAMoveThatStopsHalfWay",
 		"TestSnapshotsWaitWhereASampleInDoubtHasBeenMovedTo",
 		"TestStampsGoBackOnlyInTheOrderOfTheirArrival",
+		"TestTheHundredthResendCostsWhatAnEarlyOneDid",
 		"TestWhoeverAwaitsAReportThatIsPutOffLearnsOfItsLateSamples",
 	)
 	m.Run()

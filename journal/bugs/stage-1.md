@@ -1,0 +1,18 @@
+# stage-1 and box-1: work on the past costs many times what it should
+
+**Found by** runs at full size. After a blackout that ended in stages, edges stayed full for minutes. So did the two survivors of a large farm's three machines.
+
+**Causes,** from profiles and a trace of each fetch, with nine turbines and outages of 60 and 210 s:
+
+1. A leg has up to a minute more than its run's step. Once the kept legs filled their 96 MB, each new one was dropped after that one step, and the rest was fetched again. So a long outage had each sample read five times in a pass, and a short one once.
+2. An edge that is alone logs each resend. Any copy broke a read's chain, and all copies were then unpacked and sorted.
+3. Where sensors have their own times, a read of batches had a run for each sensor and message. Each task parsed and queued them all, at 170 bytes each: that was `inlet.push`.
+4. The rule of silence, as in [brink-2](brink-2.md). It fetched nine tenths of all the bytes.
+
+**Fix.** A run keeps the leg that it is on, and the oldest of the others make room. With no room, a leg has only what was asked. A chain passes over late copies of its own samples (`edge/series/repeated.go`). A read of batches joins each sensor's runs (`sample/weave.go`).
+
+A test of the second found that late samples just before a chain stayed `unverified`, though the chain proved them. They are now read with the time that follows.
+
+**Tests.** `TestALongReadFetchesEachSampleOnceThoughNoLegCanBeKept`, `TestAReadUnpacksNoResends`, `TestAChainWithResendsGivesWhatAGroupWould` and `TestALongReadOfBatchesHasOneRunForEachSensorThatHasItsOwnTimes`.
+
+**Left.** Each new owner of a task reads the outage again, and each edge that returns makes new owners. After a restart every read also has the other edges load their copies, only to find them the same. A review reads its rule's whole warm-up, however short the late span.
