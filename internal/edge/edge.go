@@ -127,7 +127,7 @@ func budget(mb *int64, standard int64) int64 {
 	if mb != nil {
 		standard = *mb
 	}
-	return standard * 1e6
+	return min(standard, 1e12) * 1e6 // An exabyte stands for any more, so that no sum overflows.
 }
 
 // Start starts an edge, and returns without waiting for its farm.

@@ -49,8 +49,8 @@
 // first copies, with the signs of life that those gave. Both are late input.
 //
 // A resend or a lane's move is no evidence against a clock: a watch gets each sample once (resends.go). Nor does it count what an edge
-// saw while it was cut off. A doubt ends as soon as its source has caught up (edge/dating/caughtup.go), and a look that finds
-// nothing odd dates nothing (edge/series/evidence.go).
+// saw while it was cut off. A doubt ends as soon as its source has caught up (edge/dating/caughtup.go). A look first searches
+// for evidence, a slice at a time, and without any dates nothing (search.go).
 //
 // A caveat is a source stage's word that some times or values can't be taken as they stand. It goes with them to alerts and
 // pieces. edge/series/timing.go decides those of times, from offsets and arrivals alone.
