@@ -383,11 +383,16 @@ A review of 0.6.0 listed thirteen.
 | 1. The tally of parked messages | The assertion is back in `memory_test.go`, and [stale-tally](bugs/stale-tally.md) is mended |
 | 2. Seeds 74600319 and 6000827 | Both are listed again |
 | 3. A steady sensor's second run | Excused only if none of its gateway's sensors shows the step. The farm fails that: [steady-step](bugs/steady-step.md) |
+| 4. `not_dated` on real processes | It wants a backlog that a scripted fault began, and a gateway that has not been live for 20 s since. What only the older check passed, a slow computer can cause, so it counts as lateness: benchmarks report it, and CI leaves it out. The rest still breaks promise 4 |
 | 5. A far slow clock's doubt | 100 s, and only if its gateway waited for over a quarter of the first 40 s |
 | 6. Stamps that went back | The gap must lie inside the span, which ends with the flush that went back. The logs only say which copy the farm took: the network says when it was read. A first try let an empty gap pass, since that lies inside anything |
 | 8. A storm's alerts before its recording | `TestAStormsPastIsRecordedOnlyAfterItsAlerts` loads the live class, and has a control |
 | 10. Draws that changed under their seeds | The old ones have ranges of their own, from 64,000,000 and 70,000,000. The second fails: [seed-72011202](bugs/seed-72011202.md) |
+| 11. The headline | It is `all_lone`, with held alerts counted from their true start. Their own row still counts from the gateway's leaving, as its goal does |
+| 12. `--until-lone` | The figures say so, with the count of pictures left open. `performance.md` marks the rows of such runs, which kept no count |
 
 `TestAnEntryCostsNoMoreWhenTenTimesAsManyWait` takes an idle run's allocations off. Those were 34 of its 85, so its budget went from 100 to 66.
 
 CI plays the stories in a fixed order of goroutines. That adds the two checks which only such runs have. It no longer meets a bad order by chance, so other orders have to be swept.
+
+One allowance is new, for `stages`. Silence counts afresh after a blackout, so one whose gateway may be back before it has lasted long enough need not be raised. It could bear on a small `chaos` too, where the older check would have wanted an alert that the manual forbids. `TestASilenceThatOutlastsABlackoutInStagesIsDue` wants the longer ones.

@@ -16,6 +16,8 @@ func (c *checker) checkPicture(subject any, a *alert, p *api.Picture, d *downloa
 	for _, m := range p.Missing {
 		if m.Detail == "" || !c.exists(m) || !c.reasonHolds(a, p, &m) {
 			c.broken(PartialIsTrue, subject, "lacks %v %s for the reason %s (%q), which nothing in the run makes true", m.Stream, between(spanOf(m.Span)), m.Reason, m.Detail)
+		} else {
+			c.checkDatedInTime(subject, a, p, &m)
 		}
 	}
 	if p.Alert.Revision == a.picture.Alert.Revision {

@@ -25,7 +25,8 @@
 //     The record must say which numbers are windsnap's.
 //   - Promise 7: Allows 1 s from the batch being sent to the farm's feed, and 1 s more than the link's delay from there
 //     to HQ's feed. A rule across turbines or on silence gets 2 s more, to wait for laggards. Faults add their costs,
-//     but an edge that is known not to hold the link adds nothing on the way to HQ.
+//     but an edge that is known not to hold the link adds nothing on the way to HQ. A true not_dated counts here,
+//     unless a scripted fault caused the backlog and its gateway has not been live for 20 s since.
 //   - Promise 8: Evaluates the rules over what was sent, backlogs included, and wants the alerts that stand to be the
 //     same, with the same time, severity and value. None may stay provisional, be confirmed without its sample, or be
 //     withdrawn after it was confirmed with no without. No feed may raise an alert twice, and every HQ machine must
@@ -45,7 +46,7 @@
 //
 // # What the checker can't see
 //
-//   - Only blackout drops unsynced writes. In other scenarios a killed process keeps them.
+//   - Only blackout and stages drop unsynced writes. In other scenarios a killed process keeps them.
 //   - It sees an acknowledged sample only if some snapshot asks for it.
 //   - Sending a small share of the samples twice stays under the limit of promise 9.
 //   - Rules are evaluated only on turbines with a scripted event or an alert. It trusts that normal signals fire no

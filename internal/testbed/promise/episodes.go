@@ -239,7 +239,7 @@ func (c *checker) compareEpisodes(p partition, expected []oracle.Alert, raised [
 		expected = slices.Delete(expected, i, i+1)
 	}
 	for _, e := range expected {
-		due := e.Time > inForce && c.putOff(p, e) < sample.At(c.rec.Ended)-lastMoments
+		due := e.Time > inForce && c.putOff(p, e) < sample.At(c.rec.Ended)-lastMoments && !c.endsBeforeItCounts(r, p, e)
 		if due && !c.noCopy(p.rule, p.farm, e.Key, sample.Span{From: e.Time - 1, To: e.Time}) {
 			subject := fmt.Sprintf("an episode (%s, %v, %s)", p.rule.Name, api.Stream{Farm: p.farm, Key: e.Key}, clock(e.Time))
 			c.broken(AlertsAreRight, subject, "of severity %q was missed", e.Severity)
@@ -289,4 +289,12 @@ func (c *checker) putOff(p partition, e oracle.Alert) sample.Time {
 		}
 	}
 	return latest
+}
+
+// endsBeforeItCounts reports whether a silence that is counted afresh after a blackout may be too short, since its gateway is back by then.
+func (c *checker) endsBeforeItCounts(r *oracle.Rule, p partition, e oracle.Alert) bool {
+	latest := c.putOff(p, e)
+	return latest > e.Time && slices.ContainsFunc(testedGroups(r, e.Key), func(g group) bool {
+		return slices.ContainsFunc(c.scripted(g, sim.Outage), func(outage sample.Span) bool { return outage.Has(e.Time) && outage.To < latest })
+	})
 }

@@ -51,6 +51,11 @@ func stopsMachine(f record.Fault) bool {
 // costsAsMuchAsADeath reports whether a fault may delay alerts as a dead machine does. One that crawls excuses nothing else.
 func costsAsMuchAsADeath(f record.Fault) bool { return stopsMachine(f) || f.Type == story.Crawl }
 
+// isRationed reports whether a fault takes processor time away.
+func isRationed(f record.Fault) bool {
+	return f.Type == story.Starve || f.Type == story.Crawl || f.Type == story.Overload
+}
+
 // disconnects reports whether a fault parts its farm from headquarters.
 func disconnects(f record.Fault) bool {
 	return f.Type == story.LinkDown || f.Type == story.LinkOneWay || f.Type == story.Blackout

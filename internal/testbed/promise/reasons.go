@@ -31,16 +31,19 @@ func (c *checker) dark(farm int) (dark sample.Spans) {
 	return dark
 }
 
+// stoodAt returns when a record had to be true: at the run's end, or when it was saved if a later one has replaced it.
+func (c *checker) stoodAt(a *alert, p *api.Picture) sample.Time {
+	if p.Alert.Revision < a.picture.Alert.Revision {
+		return sample.Time(p.Alert.Saved)
+	}
+	return max(sample.At(c.rec.Ended), sample.Time(p.Alert.Saved))
+}
+
 // reasonHolds reports whether the run's faults make the reason for some missing samples true.
 // The last revision must also have all that could still be had.
 func (c *checker) reasonHolds(a *alert, p *api.Picture, m *api.Missing) bool {
 	span, farm := spanOf(m.Span), m.Stream.Farm
-	// Until the run's end, or until the record was saved if a later one has replaced it.
-	sofar := sample.Span{From: span.From, To: max(sample.At(c.rec.Ended), sample.Time(p.Alert.Saved))}
-	replaced := p.Alert.Revision < a.picture.Alert.Revision
-	if replaced {
-		sofar.To = sample.Time(p.Alert.Saved)
-	}
+	sofar, replaced := sample.Span{From: span.From, To: c.stoodAt(a, p)}, p.Alert.Revision < a.picture.Alert.Revision
 	atEnd := sample.Span{From: sofar.To - 1, To: sofar.To}
 	bothCopiesLost := c.twoDown(farm, losesDisk).Meets(sofar)
 	// An open story may end before its last alerts' data could cross.

@@ -7,6 +7,7 @@ import (
 	"github.com/windsnap/windsnap/internal/sample"
 	"github.com/windsnap/windsnap/internal/testbed/record"
 	"github.com/windsnap/windsnap/internal/testbed/sim"
+	"github.com/windsnap/windsnap/internal/testbed/story"
 )
 
 const (
@@ -24,6 +25,24 @@ func fedAgain(f record.Fault, a *alert, sent sample.Time) sample.Time {
 	return 0
 }
 
+// relieved is the same for a farm that was overloaded, which has its story's time for backlogs.
+func (c *checker) relieved(f record.Fault, a *alert) sample.Time {
+	if a.time() <= lasted(f).To+afterStarving {
+		return lasted(f).To + c.rec.Story.BacklogWithin
+	}
+	return 0
+}
+
+// unhindered returns when a farm could begin on a backlog that came at some time: then, or once it had its cores again.
+func (c *checker) unhindered(farm int, came sample.Time) sample.Time {
+	for _, f := range c.rec.Faults {
+		if out := lasted(f); f.Farm == farm && f.Type == story.Overload && out.From < came+reconnect {
+			came = max(came, out.To)
+		}
+	}
+	return came
+}
+
 // inputs lists the groups that an alert's value is calculated from.
 func (c *checker) inputs(a *alert) (groups []group) {
 	r, key := c.on(a.rule, a.Farm), a.Key
@@ -38,7 +57,7 @@ func (c *checker) inputs(a *alert) (groups []group) {
 	return groups
 }
 
-// awaitedReturn returns the end of the outage whose backlog an alert needs, or waits behind in its own gateway. It is zero if there is none.
+// awaitedReturn returns when the farm could begin on the backlog that an alert needs, or waits behind in its own gateway. It is zero if there is none.
 func (c *checker) awaitedReturn(a *alert) (back sample.Time) {
 	r := c.on(a.rule, a.Farm)
 	if r.OnlySilent() {
@@ -55,8 +74,8 @@ func (c *checker) awaitedReturn(a *alert) (back sample.Time) {
 				needsIt = c.needsBacklog(a)
 			}
 			isInOrder := !e.LiveFirst || c.protocol(g) == sim.Batch
-			if needsIt || isInOrder && !clocked(r) && a.time() <= c.caughtUpAt(g, end)+NearlyLive {
-				back = max(back, end)
+			if from := c.unhindered(g.farm, end); needsIt || isInOrder && !clocked(r) && a.time() <= c.caughtUpAt(g, from)+NearlyLive {
+				back = max(back, from)
 			}
 		}
 	}

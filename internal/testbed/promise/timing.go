@@ -98,6 +98,8 @@ func (c *checker) raisable(a *alert) (sent, due sample.Time) {
 			due = max(due, span.To+restart)
 		case f.Type == story.Starve:
 			due = max(due, fedAgain(f, a, sent))
+		case f.Type == story.Overload:
+			due = max(due, c.relieved(f, a))
 		case costsAsMuchAsADeath(f):
 			due = max(due, begun(f)+failover-alertWithin)
 		case f.Type == story.StallRule && f.Rule == a.rule.Name,
@@ -132,6 +134,8 @@ func (c *checker) checkLatency(a *alert) {
 			leaves = max(leaves, span.To+reconnect)
 		case f.Type == story.Starve:
 			leaves = max(leaves, fedAgain(f, a, sent))
+		case f.Type == story.Overload:
+			leaves = max(leaves, c.relieved(f, a))
 		case costsAsMuchAsADeath(f) && f.Machine == story.Plain:
 			// It has no part in the link, but may have been the only one to show the alert.
 			if a.sightings[0].Node == f.Nodes[0] {

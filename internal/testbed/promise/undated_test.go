@@ -72,3 +72,35 @@ func progressOf(g gateway, start sample.Time, off sample.Span, lag sample.Time) 
 	}
 	return log
 }
+
+// The gateway is 15 s behind for half a minute, and live from then on.
+func TestNotDatedIsLatenessUnlessAFaultHasJustCausedIt(t *testing.T) {
+	for _, try := range []struct {
+		name       string
+		hasFault   bool
+		savedAfter sample.Time
+		isLate     bool
+	}{
+		{"during a blackout's backlog", true, 25 * second, false},
+		{"19 s after it", true, 49 * second, false},
+		{"22 s after it", true, 52 * second, true},
+		{"during a backlog with no fault", false, 25 * second, true},
+	} {
+		p := plant(t, "blackout")
+		c := must.Get(newChecker(p.Run))
+		_, g := ruleOf(t, c, onLine)
+		off, f := c.scripted(g, sim.Reboot)[0], p.Story.Faults[0]
+		p.Generators = map[string][]sim.Record{"sim": progressOf(c.gatewayOf(g), sample.At(p.Start), off, 15*second)}
+		if try.hasFault {
+			p.fault(f.Type, 0, f.At, f.At+f.For, "f1-edge-1", "f1-edge-2", "f1-edge-3")
+		}
+		m := api.Missing{Stream: g.stream(0), Count: 1, Reason: "not_dated", Open: true, Span: api.Span{After: api.Time(off.To), Through: api.Time(off.To)}}
+		first, a := new(api.Picture), &alert{Alert: new(record.Alert), picture: &api.Picture{Alert: api.Alert{Revision: 1}}}
+		first.Raw = []api.Part{{Farm: 1, Turbines: []int{g.turbine}, Kinds: []int{g.kind}, Span: api.Span{After: api.Time(off.From), Through: api.Time(off.To)}}}
+		first.Alert.Saved = api.Time(off.To + try.savedAfter)
+		c.checkDatedInTime("it", a, first, &m)
+		if !c.reasonHolds(a, first, &m) || (len(c.violations) > 0) != try.isLate {
+			t.Errorf("%s, the checker finds %v", try.name, c.violations)
+		}
+	}
+}

@@ -130,11 +130,11 @@ func (f *Figures) Write(out io.Writer, asJSON bool) error {
 func (f *Figures) writeMeasures(out io.Writer) error {
 	table := tabwriter.NewWriter(out, 0, 0, 2, ' ', tabwriter.AlignRight)
 	fmt.Fprintln(table, "seconds\talerts\tpicture p50\tp99\tmax\tfloor\talert p50\tp99\tmax\tat HQ p50\tp99\tmax\t")
+	if f.AllLone != nil {
+		writeRow(table, string(allLone), f.AllLone)
+	}
 	for _, class := range slices.Sorted(maps.Keys(f.Classes)) {
 		writeRow(table, string(class), f.Classes[class])
-	}
-	if f.AllLone != nil {
-		writeRow(table, "all-lone", f.AllLone)
 	}
 	if err := table.Flush(); err != nil {
 		return err
@@ -148,7 +148,8 @@ func (f *Figures) writeMeasures(out io.Writer) error {
 		f.SamplesPerS, f.EdgeSamplesPerCPU, f.EdgePeakRSS, f.HoldBytes, f.GatewayLag)
 	fmt.Fprintf(out, "They used %.2f cores, and wrote %.1f bytes for each copy of a sample. Adding the rules took %.1f s.\n", f.EdgeCores, f.DiskBytesPerCopy, f.AddRules)
 	if f.CaughtUp > 0 {
-		fmt.Fprintf(out, "Seconds to recover: %s until the last alert from before, and %s until the gateways had caught up.\n", inSeconds(f.OutageAlerts), inSeconds(f.CaughtUp))
+		fmt.Fprintf(out, "Seconds to recover: %s until the last alert from before, %s until the gateways had caught up, and %s until the edges were calm.\n",
+			inSeconds(f.OutageAlerts), inSeconds(f.CaughtUp), inSeconds(f.CalmAgain))
 	}
 	if f.RationUsed > 0 {
 		fmt.Fprintf(out, "Rationed edges used %.2f of their ration, and %d edges were dropped.\n", f.RationUsed, f.EdgesDropped)
@@ -160,6 +161,9 @@ func (f *Figures) writeMeasures(out io.Writer) error {
 		role := f.Roles[name]
 		fmt.Fprintf(out, "Largest %s, by quarter: memory %.0f MB, disk %.0f MB, ledger %.1f MB, goroutines %d.\n",
 			name, role.RSS, role.Disk, role.Ledger, role.Goroutines)
+	}
+	if f.UntilLone {
+		fmt.Fprintf(out, "With --until-lone, this run left %d pictures open. Nothing shows that they would have ended.\n", *f.LeftOpen)
 	}
 	if f.Small {
 		fmt.Fprintln(out, "This is the small size: its figures are not results.")

@@ -18,8 +18,10 @@
 //   - disk_bytes_per_copy: All that the edges wrote to disk during the story, over two copies of each sample sent, or
 //     one on a farm of one edge. It is 0 in a folder that is held in memory.
 //   - add_rules_s: From submitting the first rule, one at a time, until every edge had the last.
-//   - outage_alerts_s, caught_up_s: From the end of a farm's outage or starving until it had shown every alert from
-//     before that, and until no gateway was over 3 s behind.
+//   - outage_alerts_s, caught_up_s: From the end of a farm's last outage, blackout or shortage of cores until it had
+//     shown every alert from before that, and until no gateway was over 3 s behind.
+//   - calm_again_s: From then until the edges stayed under 1.5 times the cores that they used before the trouble, in
+//     steps of 5 s.
 //   - taken_share, ration_used: The part of the starved minute's samples that was acknowledged within it, and the part
 //     of their ration that edges used.
 //   - edges_dropped: Edges that headquarters showed as not live at any time in the story.
@@ -41,9 +43,10 @@
 //     from the end of a window until its picture is complete. Counters are read once a second, so these mean little
 //     unless link_waiting_s is long.
 //
-// Two classes set lone alerts apart, for the figures only, and all_lone then has them all together:
+// Two classes set lone alerts apart, for the figures only. The headline is then all_lone, which has every lone alert
+// and counts each from its true start:
 //
-//   - live, in long-backlog: those that neither need a backlog nor wait behind one.
+//   - live, after a long outage: those that neither need a backlog nor wait behind one.
 //   - held, without --twin: those whose alert or picture needs a field gateway that, by its own log, waited for an edge
 //     that was frozen or cut off. That time counts from the gateway's leaving.
 //
@@ -51,5 +54,6 @@
 // how soon alerting resumes.
 //
 // With --until-lone a run waits for the pictures of lone alerts only. The others are checked as far as they have come,
-// and may lack only what is still crossing.
+// and may lack only what is still crossing. Its figures then have until_lone, and count those others that are not
+// complete in pictures_left_open.
 package scenario

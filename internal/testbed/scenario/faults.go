@@ -32,6 +32,9 @@ func targets(l *launch.Layout, f story.Fault) []*launch.Node {
 	if f.Machine > 0 {
 		return nodes[f.Machine-1 : f.Machine]
 	}
+	if f.Machines != nil {
+		return slices.DeleteFunc(slices.Clone(nodes), func(n *launch.Node) bool { return !slices.Contains(f.Machines, n.Number) })
+	}
 	return nodes
 }
 
@@ -115,7 +118,7 @@ func (r *Run) actions(ctx context.Context, f story.Fault, rations map[string]flo
 		return c.Pause, c.Resume
 	case story.CutOff:
 		return c.CutOff, c.Reconnect
-	case story.Starve, story.Crawl:
+	case story.Starve, story.Crawl, story.Overload:
 		return func(name string) error { return c.Ration(name, rations[name]) }, c.EndRation
 	case story.StallRule, story.StallChannels, story.SlowDisk:
 		return func(name string) error { return r.askFor(ctx, f, name) }, func(string) error { return nil }

@@ -20,6 +20,9 @@ import (
 // Never stands for an infinite time, for which JSON has no number.
 const Never = 1e9
 
+// allLone is the headline of a run that sets some lone alerts apart. It has those too, each from its true start.
+const allLone story.Class = "all_lone"
+
 // Figures are a run's results. docs/testbed.md and the package's comment define each.
 type Figures struct {
 	Scenario   string `json:"scenario"`
@@ -36,7 +39,10 @@ type Figures struct {
 	Alerts        int     `json:"alerts"`
 	Snapshots     int     `json:"snapshots"`
 	CompleteShare float64 `json:"complete_share"`
-	// Times are those of the Headline class, never of several pooled.
+	// LeftOpen is set if the run waited only for lone pictures. It counts the others that were not complete.
+	UntilLone bool `json:"until_lone,omitempty"`
+	LeftOpen  *int `json:"pictures_left_open,omitempty"`
+	// Times are those of the Headline: all lone alerts or, if there are none, one class.
 	Headline story.Class `json:"headline_class"`
 	Times
 	Classes map[story.Class]*ClassFigures `json:"classes"`
@@ -128,7 +134,7 @@ func (r *Run) figuresOf(readings []launch.Reading) (*Figures, error) {
 	f.LinkFigures = linkFigures(rec, r.Layout, readings, alerts, f.SamplesSaved)
 	f.MachineFigures = machineFigures(rec, r.Layout, readings)
 	f.RecoveryFigures = recoveryFigures(rec, model, alerts)
-	f.RationUsed = rationUsed(rec, readings)
+	f.RationUsed, f.CalmAgain = rationUsed(rec, readings), calmAgain(rec, r.Layout, readings)
 	f.ReturnFigures = returnFigures(rec, r.Layout, alerts)
 	if len(rec.Rules) > 0 {
 		f.AddRules = round(rec.Rules[0].InForce.Sub(rec.Rules[0].Added).Seconds()) // All that come before the story come into force together.
@@ -158,7 +164,22 @@ func (r *Run) figuresOf(readings []launch.Reading) (*Figures, error) {
 		f.Headline = story.Single
 	}
 	f.Times = classFigures(byClass[f.Headline], usual).Times
+	if f.AllLone != nil {
+		f.Headline, f.Times = allLone, f.AllLone.Times
+	}
+	if f.UntilLone = rec.UntilLone; f.UntilLone {
+		f.LeftOpen = new(leftOpen(rec, alerts))
+	}
 	return f, nil
+}
+
+func leftOpen(rec *record.Run, alerts []*record.Alert) (count int) {
+	for _, a := range alerts {
+		if !rec.Awaits(a) && a.Complete.IsZero() {
+			count++
+		}
+	}
+	return count
 }
 
 // withFloors gives a class's figures, once f has the link's.

@@ -2,10 +2,12 @@ package scenario
 
 import (
 	"fmt"
+	"strings"
 	"testing"
 	"time"
 
 	"github.com/windsnap/windsnap/api"
+	"github.com/windsnap/windsnap/internal/base/must"
 	"github.com/windsnap/windsnap/internal/sample"
 	"github.com/windsnap/windsnap/internal/testbed/record"
 	"github.com/windsnap/windsnap/internal/testbed/sim"
@@ -77,5 +79,24 @@ func TestAPartCountsOnlyTheKindsThatATurbineHas(t *testing.T) {
 	}
 	if got := samplesByFarm(cat, []api.Part{part})[1]; got != 50 {
 		t.Errorf("%v samples, want a second of one sensor at 50 Hz", got)
+	}
+}
+
+func TestARunUntilLoneSaysWhatItLeftOpen(t *testing.T) {
+	for _, untilLone := range []bool{false, true} {
+		rec, layout := unplayed(t, "busy")
+		rec.UntilLone = untilLone
+		rec.Rules = []record.Rule{{Rule: api.Rule{ID: 1}, Class: story.WholeFarm}}
+		for i, state := range []string{api.Complete, api.Partial, api.Collecting} {
+			a := api.Alert{ID: fmt.Sprint(i), Farm: 1, Rule: 1, Time: api.At(rec.Origin), State: state}
+			rec.Feed = append(rec.Feed, record.Sighting{At: rec.Origin, Event: api.Event{Alert: a}})
+		}
+		f := must.Get((&Run{Record: rec, Layout: layout}).figuresOf(nil))
+		for asJSON, want := range map[bool]string{false: "--until-lone, this run left 2 pictures open", true: `"until_lone":true,"pictures_left_open":2`} {
+			var out strings.Builder
+			if err := f.Write(&out, asJSON); err != nil || strings.Contains(out.String(), want) != untilLone {
+				t.Errorf("with UntilLone %v, the figures are %s (%v)", untilLone, &out, err)
+			}
+		}
 	}
 }

@@ -13,8 +13,12 @@ import (
 // rations returns the cores that a fault leaves to each of its nodes, or nil if it rations none.
 func (r *Run) rations(f story.Fault, nodes []*launch.Node) (map[string]float64, error) {
 	switch f.Type {
-	case story.Crawl:
-		return map[string]float64{nodes[0].Name: f.Value}, nil
+	case story.Crawl, story.Overload:
+		cores := map[string]float64{}
+		for _, n := range nodes {
+			cores[n.Name] = f.Value
+		}
+		return cores, nil
 	case story.Starve:
 		readings, err := r.Layout.Readings()
 		if err != nil {

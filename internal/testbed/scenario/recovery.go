@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	"github.com/windsnap/windsnap/internal/sample"
+	"github.com/windsnap/windsnap/internal/testbed/launch"
 	"github.com/windsnap/windsnap/internal/testbed/promise"
 	"github.com/windsnap/windsnap/internal/testbed/record"
 	"github.com/windsnap/windsnap/internal/testbed/sim"
@@ -15,6 +16,7 @@ import (
 type RecoveryFigures struct {
 	OutageAlerts float64  `json:"outage_alerts_s,omitempty"`
 	CaughtUp     float64  `json:"caught_up_s,omitempty"`
+	CalmAgain    float64  `json:"calm_again_s,omitempty"`
 	TakenShare   *float64 `json:"taken_share,omitempty"`
 	RationUsed   float64  `json:"ration_used,omitempty"`
 	EdgesDropped int      `json:"edges_dropped"`
@@ -22,18 +24,12 @@ type RecoveryFigures struct {
 
 func recoveryFigures(rec *record.Run, model *sim.Model, alerts []*record.Alert) (f RecoveryFigures) {
 	f.EdgesDropped = edgesDropped(rec)
-	var back sample.Time
-	if i := slices.IndexFunc(rec.Script, func(e sim.Event) bool {
-		return e.Type == sim.Outage && (e.Turbine == 0 || rec.Story.BacklogWithin > 0)
-	}); i >= 0 {
-		back = rec.Script[i].At + rec.Script[i].For
-	} else if i := slices.IndexFunc(rec.Faults, func(f record.Fault) bool { return f.Type == story.Starve && !f.To.IsZero() }); i >= 0 {
-		back = sample.At(rec.Faults[i].To)
-		f.TakenShare = new(takenShare(rec, model, sample.Span{From: sample.At(rec.Faults[i].From), To: back}))
-	} else if i := slices.IndexFunc(rec.Faults, func(f record.Fault) bool { return f.Type == story.Blackout && !f.To.IsZero() }); i >= 0 {
-		back = sample.At(rec.Faults[i].To)
-	} else {
+	back := setback(rec).To
+	if back == 0 {
 		return f
+	}
+	if i := slices.IndexFunc(rec.Faults, func(f record.Fault) bool { return f.Type == story.Starve }); i >= 0 {
+		f.TakenShare = new(takenShare(rec, model, sample.Span{From: sample.At(rec.Faults[i].From), To: back}))
 	}
 	for _, a := range alerts {
 		switch {
@@ -48,6 +44,55 @@ func recoveryFigures(rec *record.Run, model *sim.Model, alerts []*record.Alert) 
 		f.CaughtUp = max(f.CaughtUp, caughtUp(log, back))
 	}
 	return f
+}
+
+// setback returns the time from the first of those causes until the last has ended. It is zero if the run has none.
+func setback(rec *record.Run) sample.Span {
+	var causes sample.Spans
+	for _, e := range rec.Script {
+		if e.Type == sim.Outage && (e.Turbine == 0 || rec.Story.BacklogWithin > 0) {
+			causes = causes.Add(sample.Span{From: e.At, To: e.At + e.For})
+		}
+	}
+	for _, f := range rec.Faults {
+		if (f.Type == story.Starve || f.Type == story.Overload || f.Type == story.Blackout) && !f.To.IsZero() {
+			causes = causes.Add(sample.Span{From: sample.At(f.From), To: sample.At(f.To)})
+		}
+	}
+	if len(causes) == 0 {
+		return sample.Span{}
+	}
+	return sample.Span{From: causes[0].From, To: causes[len(causes)-1].To}
+}
+
+// calmAgain returns how long after a setback the edges last used over 1.5 times the cores that they did before it, in steps of 5 s.
+func calmAgain(rec *record.Run, l *launch.Layout, readings []launch.Reading) float64 {
+	const step = 5 * sample.Second
+	trouble, cpu := setback(rec), map[string]counter{}
+	if trouble.Empty() {
+		return 0
+	}
+	for _, r := range readings {
+		if l.Node(r.Node).Role == launch.Edge {
+			cpu[r.Node] = append(cpu[r.Node], point{sample.At(r.At), r.CPU})
+		}
+	}
+	cores := func(span sample.Span) (used float64) {
+		for _, c := range cpu {
+			used += c.during(span)
+		}
+		return ratio(used, span.Len().Seconds())
+	}
+	calm, after, isBusy := cores(sample.Span{From: sample.At(rec.Origin), To: trouble.From}), 0., false
+	for at := trouble.To + step; at <= sample.At(rec.Ended); at += step {
+		if isBusy = cores(sample.Span{From: at - step, To: at}) > 1.5*calm; isBusy {
+			after = (at - trouble.To).Seconds()
+		}
+	}
+	if isBusy {
+		return Never
+	}
+	return after
 }
 
 // caughtUp returns how long after some time a generator first had all but the last moments of every turbine acknowledged.

@@ -42,7 +42,7 @@ func TestTheFiguresOfAStarvedFarm(t *testing.T) {
 	}
 }
 
-func TestAHeldAlertCountsFromItsGatewaysLeaving(t *testing.T) {
+func TestAHeldAlertCountsFromItsTrueStartInTheHeadline(t *testing.T) {
 	rec, layout := unplayed(t, "dips")
 	edge := layout.Find(launch.Edge, 1)[0]
 	rec.Faults = []record.Fault{{Fault: story.Fault{Type: story.Pause, Farm: 1}, Nodes: []string{edge.Name}, From: rec.Time(10 * second), To: rec.Time(16 * second)}}
@@ -57,8 +57,11 @@ func TestAHeldAlertCountsFromItsGatewaysLeaving(t *testing.T) {
 	}
 	f := must.Get((&Run{Record: rec, Layout: layout}).figuresOf(nil))
 	held := f.Classes[story.Held]
-	if held.Alerts != 1 || held.LatencyMax != 0.4 || f.LatencyMax > 0.2 || f.AllLone.Alerts != 2 || math.Abs(f.AllLone.LatencyMax-4.35) > 0.05 {
-		t.Errorf("held alerts have %+v, the others %+v, and all %+v", held, f.Times, f.AllLone)
+	if held.Alerts != 1 || held.LatencyMax != 0.4 || f.Classes[story.Single].LatencyMax > 0.2 || f.AllLone.Alerts != 2 || math.Abs(f.AllLone.LatencyMax-4.35) > 0.05 {
+		t.Errorf("held alerts have %+v, the others %+v, and all %+v", held, f.Classes[story.Single], f.AllLone)
+	}
+	if f.Headline != "all_lone" || f.Times != f.AllLone.Times {
+		t.Errorf("the headline is %s, with %+v", f.Headline, f.Times)
 	}
 }
 
@@ -74,5 +77,36 @@ func TestCatchingUpCountsFromThePowersReturn(t *testing.T) {
 	rec.Generators = map[string][]sim.Record{"f1-sim-1": log}
 	if f := recoveryFigures(rec, must.Get(rec.Model()), nil); f.CaughtUp != 5 {
 		t.Errorf("it caught up after %v s, want 5", f.CaughtUp)
+	}
+}
+
+// Each story's last cause ends at some time. The gateways have caught up 7 s later, and the edges are calm after 15 s.
+func TestRecoveryCountsFromTheLastCausesEnd(t *testing.T) {
+	for _, name := range []string{"stages", "after-overload"} {
+		rec, layout := unplayed(t, name)
+		var back sample.Time
+		for _, f := range rec.Story.Faults {
+			rec.Faults, back = append(rec.Faults, scheduled(rec, f, targets(layout, f))), f.At+f.For
+		}
+		if name == "stages" {
+			back = rec.Story.Faults[0].At + 28*second
+		}
+		var log []sim.Record
+		var readings []launch.Reading
+		for at := back - sample.Minute; at < back+sample.Minute; at += second {
+			taken := rec.Time(at)
+			if at < back+7*second {
+				taken = rec.Time(at - sample.Minute)
+			}
+			log = append(log, sim.Record{Type: sim.Progress, At: rec.Time(at), Farm: 1, Acknowledged: map[int]time.Time{1: taken}})
+			readings = append(readings, launch.Reading{Node: "f1-edge-1", At: rec.Time(at), CPU: 100 + (at + min(max(at, back), back+15*second)).Seconds()})
+		}
+		rec.Generators, rec.Ended = map[string][]sim.Record{"f1-sim-1": log}, rec.Time(back+50*second)
+		if f := must.Get((&Run{Record: rec, Layout: layout}).figuresOf(readings)); f.CaughtUp != 7 || f.CalmAgain != 15 {
+			t.Errorf("%s has %+v", name, f.RecoveryFigures)
+		}
+		if rec.Ended = rec.Time(back + 12*second); calmAgain(rec, layout, readings) != Never {
+			t.Errorf("%s is calm again, in a run that ended before that", name)
+		}
 	}
 }

@@ -31,7 +31,7 @@ func (r *Run) watched() []*launch.Node {
 	for farm := 1; farm <= r.Record.Story.Farms; farm++ {
 		edges := r.Layout.Find(launch.Edge, farm)
 		if !slices.ContainsFunc(r.Record.Story.Faults, func(f story.Fault) bool {
-			return f.Farm == farm && (f.Machine != 0 || f.Type == story.Blackout || f.Type == story.Starve)
+			return f.Farm == farm && (f.Machine != 0 || f.Type == story.Blackout || f.Type == story.Starve || f.Type == story.Overload)
 		}) {
 			edges = edges[r.Record.Story.Seed%uint64(len(edges)):][:1]
 		}
@@ -153,8 +153,9 @@ func (r *Run) allEnded(ctx context.Context, alerts []*record.Alert) bool {
 			return false
 		}
 	}
-	// Data that only an edge which is gone for good could have had stays open for ever.
-	if slices.ContainsFunc(r.Record.Story.Faults, func(f story.Fault) bool { return f.For == 0 && f.Farm != 0 }) {
+	// Data that only an edge which is gone for good could have had stays open for ever. A backlog does come.
+	hasBacklog := slices.ContainsFunc(r.Record.Script, func(e sim.Event) bool { return e.Type == sim.Outage })
+	if !hasBacklog && slices.ContainsFunc(r.Record.Story.Faults, func(f story.Fault) bool { return f.For == 0 && f.Farm != 0 }) {
 		return true
 	}
 	for snapshot, alert := range partial {

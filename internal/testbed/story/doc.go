@@ -94,11 +94,21 @@
 //     for a minute after the return. A third of the gateways are never cut off, a third send live data first, and a
 //     third, with all on the batch protocol, their oldest first. An alert is due 61 s after the return, if it needs a
 //     backlog or waits behind its own gateway's. 12.5 min.
+//   - stages: single. After a minute, storm's grid fault comes, and within a second every edge loses power. The gateways
+//     are cut off, and go on sampling. Drawn thirds of the edges return after 20, 35 and 60 s, and of the turbines after
+//     40, 50 and 70 s. A third of the gateways send live data first. A second grid fault comes 1 to 3 s after the last
+//     return, and 2 to 5 s later the leader dies for good. An alert that needs a backlog, or waits behind one, is due
+//     30 s after its turbine's return, which follows the quorum's. 4.5 min.
+//   - after-overload: backlog, but from the return each edge has a quarter of its cores for four minutes. An alert is
+//     due 90 s after that ends, if it is of that time or the next 6 s, needs a backlog or waits behind one. 7.5 min.
+//
+// With --turbines, the last two have an edge for each nine turbines, and at least three.
 //
 // An edge is kept to its ration by freezing it for part of every 50 ms, and for 150 ms at most. That needs Linux.
 //
 // At the small size, the rations last 6 s and the long outage 15 s. dips has five edges and three grid faults,
 // site-failure three faults, dense and last-two edges of two cores, and many-farms six farms and an outage of 50 s.
+// The times of stages' returns are two fifths as long. after-overload has 15 s of outage, and 15 s with an eighth of a core.
 //
 // Every window in blackout has some of the dark time, so its records must end partial and its pictures' times are
 // infinite. Its results are acknowledged_samples_lost and the latency of failover. An alert whose sample was sent and

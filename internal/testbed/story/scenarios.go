@@ -44,6 +44,8 @@ var stories = map[string]func(*teller){
 	"starved":             recovering(starved),
 	"slow-edge":           recovering(slowEdge),
 	"long-backlog":        recovering(longBacklog),
+	"stages":              recovering(stages),
+	"after-overload":      recovering(afterOverload),
 }
 
 // loaded tells a story among the quiet rules of a working farm.

@@ -1,6 +1,7 @@
 package story
 
 import (
+	"reflect"
 	"slices"
 	"strings"
 	"testing"
@@ -59,7 +60,7 @@ func TestTheLoadOfOtherSensorsIsFrozen(t *testing.T) {
 func TestRetoldStoriesKeepTheirEvents(t *testing.T) {
 	o := Options{Seed: 3}
 	site, peak := tell(t, "site-failure", o), tell(t, "peak-failure", o)
-	if site.Wiring != sim.Site || site.HQ != 3 || !slices.Equal(site.Events, peak.Events) || !slices.Equal(site.Faults, peak.Faults) {
+	if site.Wiring != sim.Site || site.HQ != 3 || !slices.Equal(site.Events, peak.Events) || !reflect.DeepEqual(site.Faults, peak.Faults) {
 		t.Error("site-failure must be peak-failure on site's wiring")
 	}
 	if s := tell(t, "low-orbit", o); s.Site(1) != (Site{Edges: 10, Turbines: 90, Link: link.LowOrbit()}) || !slices.Equal(s.Events, tell(t, "busy", o).Events) {
@@ -127,7 +128,10 @@ func TestHalfOfManyFarmsHaveStormsWhileTheyAreAway(t *testing.T) {
 	}
 	cut, back := s.Faults[0].At, s.Faults[0].At+5*sample.Minute
 	for farm := 1; farm <= s.Farms; farm++ {
-		away, storms := slices.Contains(s.Faults, Fault{Type: LinkDown, Farm: farm, At: cut, For: back - cut}), gridFaults(s, farm)
+		isItsCut := func(f Fault) bool {
+			return reflect.DeepEqual(f, Fault{Type: LinkDown, Farm: farm, At: cut, For: back - cut})
+		}
+		away, storms := slices.ContainsFunc(s.Faults, isItsCut), gridFaults(s, farm)
 		if away != (storms != nil) || away && (slices.Min(storms) <= cut || slices.Max(storms) >= back) {
 			t.Errorf("farm %d has grid faults at %v, and is away: %t", farm, storms, away)
 		}

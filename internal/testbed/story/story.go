@@ -62,7 +62,7 @@ type Story struct {
 	// Readers is how many people load the alert list, again and again, from the origin until ReadFor.
 	Readers int         `json:",omitzero"`
 	ReadFor sample.Time `json:",omitzero"`
-	// BacklogWithin, if set, is how long the farm may take over the backlogs of a long outage.
+	// BacklogWithin, if set, is how long the farm may take over the backlogs of a long outage, once nothing hinders it.
 	BacklogWithin sample.Time `json:",omitzero"`
 
 	// Length runs from the origin to the end of the last window or fault.
@@ -158,7 +158,7 @@ const (
 	Wipe     FaultType = "wipe"     // The process dies, and starts again on an empty disk.
 	Pause    FaultType = "pause"    // The process is frozen.
 	CutOff   FaultType = "cut-off"  // The process runs, and reaches no other machine.
-	Blackout FaultType = "blackout" // Every edge of the farm dies, and starts again.
+	Blackout FaultType = "blackout" // Every edge of the farm dies, and starts again. With Machines, it is one stage of that.
 
 	LinkDown   FaultType = "link-down"
 	LinkOneWay FaultType = "link-one-way" // Nothing passes from headquarters to the farm.
@@ -171,8 +171,9 @@ const (
 	StallChannels FaultType = "stall-channels" // Those out of Component's shards, on every edge.
 	SlowDisk      FaultType = "slow-disk"      // Each sync of one edge takes Value seconds longer.
 
-	Starve FaultType = "starve" // Each edge gets Value times the processor time that it used in as long before.
-	Crawl  FaultType = "crawl"  // One edge gets Value cores.
+	Starve   FaultType = "starve"   // Each edge gets Value times the processor time that it used in as long before.
+	Crawl    FaultType = "crawl"    // One edge gets Value cores.
+	Overload FaultType = "overload" // Each edge gets Value cores.
 )
 
 // As a Fault's Machine, these stand for whichever machine has that job when the fault strikes.
@@ -194,7 +195,9 @@ type Fault struct {
 	Rule      string  `json:"rule,omitempty"`
 	Component string  `json:"component,omitempty"`
 	Value     float64 `json:"value,omitempty"`
-	// Unsynced makes a Blackout drop what the edges had written and not synced.
+	// Machines, in place of Machine, has several that fail together.
+	Machines []int `json:"machines,omitempty"`
+	// Unsynced makes a Blackout or a Kill drop what the edges had written and not synced.
 	Unsynced bool `json:"unsynced,omitempty"`
 }
 

@@ -196,6 +196,7 @@ func TestFullSizeStoriesAreFrozen(t *testing.T) {
 		"slow-marker": "44425c17", "ingest": "829d7f29", "ingest-one-rule": "951e22d0", "fleet": "551423f2", "backlog": "7a4b467e",
 		"site-failure": "7ab2830b", "dips": "c9a3ad34", "three-edges": "450684dd", "dense": "f031ca7c", "low-orbit": "cd9001ed", "many-farms": "85cf4084",
 		"two-links": "2148ec54", "starved": "06bbcb5b", "slow-edge": "e9d8ecd7", "long-backlog": "960a80ab",
+		"stages": "bc40c6ae", "after-overload": "f8fb9c47",
 	} {
 		text, err := json.Marshal(tell(t, name, Options{Seed: 1}))
 		if got := fmt.Sprintf("%08x", crc32.ChecksumIEEE(text)); err != nil || got != want {
