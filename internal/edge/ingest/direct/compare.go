@@ -5,16 +5,10 @@ import (
 	"context"
 	"math"
 	"slices"
-	"time"
 
 	"github.com/windsnap/windsnap/internal/catalog"
-	"github.com/windsnap/windsnap/internal/edge/log"
-	"github.com/windsnap/windsnap/internal/edge/series"
 	"github.com/windsnap/windsnap/internal/sample"
 )
-
-// gatherPatience is how long a reader waits for an edge that hangs. What only that one has is then written again.
-const gatherPatience = 300 * time.Millisecond
 
 // comparison is how one sensor's readings stand against the farm's logs.
 type comparison struct {
@@ -37,10 +31,11 @@ type comparison struct {
 }
 
 // compare takes a range of the held messages, and returns each sensor's comparison. It leaves out those that fail a test.
-func (r *reader) compare(ctx context.Context, from, to int, isWanted func(sensor int) bool) []comparison {
+// For a takeover, and for a connection's first values, it goes by the farm's last changes. Else it knows only those of the messages' time.
+func (r *reader) compare(ctx context.Context, from, to int, isWanted func(sensor int) bool, isTakeover bool) []comparison {
 	messages, before := r.held[from:to], slices.Clone(r.latest)
 	noteLatest(before, r.held[:from])
-	own, compared := make([][]Reading, len(r.Sensors)), make([]comparison, len(r.Sensors))
+	own, compared := roomFor(messages, len(r.Sensors), isWanted), make([]comparison, len(r.Sensors))
 	leads := make([]bool, len(r.Sensors)) // Whether own begins with the latest.
 	since := messages[0].at - messages[0].Span.Len()
 	for i, l := range before {
@@ -48,29 +43,30 @@ func (r *reader) compare(ctx context.Context, from, to int, isWanted func(sensor
 		// An older periodic sample is kept, though before what is gathered. Written again, it would end its sensor's silence.
 		isPast := r.isPeriodic[i] && since-l.at > r.Sensors[i].Interval()+sample.Second
 		compared[i].last, leads[i] = l, l.connected == messages[0].connected && !isPast
-		if l.message = -1; leads[i] {
+		if l.message = -1; leads[i] && own[i] != nil {
 			own[i] = append(own[i], l.Reading)
 		}
 	}
+	hasFirstValues := false
 	for at, m := range messages {
 		for _, reading := range m.Readings {
-			reading.message = int32(at)
-			own[reading.Sensor], compared[reading.Sensor].last = append(own[reading.Sensor], reading), latest{reading, m.connected, m.at}
+			if i := reading.Sensor; own[i] != nil {
+				reading.message, hasFirstValues = int32(at), hasFirstValues || reading.Initial
+				own[i], compared[i].last = append(own[i], reading), latest{reading, m.connected, m.at}
+			}
 		}
 	}
-	entries := r.gather(ctx, since, isWanted)
-	r.compareMade(ctx, entries, r.held[from:])
+	searches := r.searchesFor(messages, own, isTakeover || hasFirstValues)
+	r.gather(ctx, searches)
+	logged, made := r.farmsIn(searches, own)
+	r.compareMade(ctx, made, r.held[from:])
 	v, kinds := r.rivals(sample.Now()), r.all.Inputs.Sink.Catalog().Kinds
-	var points [][]sample.Point
 	for i := range r.Sensors {
 		s := &r.Sensors[i]
-		if s.Index == 0 {
-			points = series.Samples(entries, s.Shape)
-		}
-		if len(own[i]) == 0 || !isWanted(i) {
+		if len(own[i]) == 0 {
 			continue
 		}
-		c, farms := &compared[i], atSource(points[s.Index])
+		c, farms := &compared[i], logged[i]
 		if int(s.Kind) < len(kinds) {
 			for at := range own[i] {
 				own[i][at].flag(&kinds[s.Kind])
@@ -80,7 +76,7 @@ func (r *reader) compare(ctx context.Context, from, to int, isWanted func(sensor
 		first := own[i][0]
 		c.isUnheard = !slices.ContainsFunc(farms, func(f Reading) bool { return first.Time < f.Time && f.Time < messages[0].Span.From })
 		isCovered := leads[i] || s.OnChange && first.Initial && v.haveRead(first.Sensor, sample.Span{From: first.Time - 1, To: first.Time})
-		c.lacking, c.last.Time = lacking(s, withoutLosses(own[i], messages, &v), slices.SortedStableFunc(slices.Values(farms), byTime), isCovered)
+		c.lacking, c.last.Time = lacking(s, withoutLosses(own[i], messages, &v), inTimeOrder(farms), isCovered)
 		c.isOvertaken = first.Initial && slices.ContainsFunc(farms, func(f Reading) bool { return f.Time > first.Time && !f.agrees(first) })
 		if c.restates = s.OnChange && first.Initial && len(farms) > 0 && farms[len(farms)-1].agrees(first); c.restates {
 			c.restatedAt = farms[len(farms)-1].Time
@@ -96,8 +92,35 @@ func (r *reader) compare(ctx context.Context, from, to int, isWanted func(sensor
 	return compared
 }
 
+// roomFor returns an empty list for each wanted sensor, with room for its readings in some messages and one more. The others get nil.
+func roomFor(messages []*held, sensors int, isWanted func(sensor int) bool) [][]Reading {
+	counts, own := make([]int, sensors), make([][]Reading, sensors)
+	for _, m := range messages {
+		for i := range m.Readings {
+			counts[m.Readings[i].Sensor]++
+		}
+	}
+	for i, n := range counts {
+		if isWanted(i) {
+			own[i] = make([]Reading, 0, n+1)
+		}
+	}
+	return own
+}
+
+// inTimeOrder leaves its argument as it is.
+func inTimeOrder(readings []Reading) []Reading {
+	if slices.IsSortedFunc(readings, byTime) {
+		return readings
+	}
+	return slices.SortedStableFunc(slices.Values(readings), byTime)
+}
+
 // withoutLosses leaves out those of a sensor's that another connection has made up for.
 func withoutLosses(own []Reading, messages []*held, v *rivals) (rest []Reading) {
+	if !slices.ContainsFunc(own, func(r Reading) bool { return r.Lost }) {
+		return own
+	}
 	for i, r := range own {
 		lost := sample.Span{From: r.Time, To: r.Time + 1} // Any time after its message is for loseUnread.
 		if i+1 < len(own) && own[i+1].Time > r.Time {
@@ -114,43 +137,6 @@ func withoutLosses(own []Reading, messages []*held, v *rivals) (rest []Reading) 
 		}
 	}
 	return rest
-}
-
-// gather reads what has come to the farm of the device since a time, and the samples just before that.
-func (r *reader) gather(ctx context.Context, since sample.Time, isWanted func(sensor int) bool) (entries []log.Entry) {
-	var fast, slow []sample.KindID
-	var slowest sample.Time
-	for i, s := range r.Sensors {
-		switch {
-		case !isWanted(i):
-		case s.Interval() <= sample.Second:
-			fast = append(fast, s.Kind)
-		default:
-			slow, slowest = append(slow, s.Kind), max(slowest, s.Period)
-		}
-	}
-	patience, until := gatherPatience, sample.Now()
-	if r.isPast {
-		patience, until = recoveryPatience, r.held[len(r.held)-1].read
-	}
-	read := func(kinds []sample.KindID, period sample.Time) []log.Entry {
-		if kinds == nil {
-			return nil
-		}
-		ctx, cancel := context.WithTimeout(ctx, patience)
-		defer cancel()
-		span := sample.Span{From: since - 3*period, To: until + sample.Minute}
-		return r.all.Inputs.Sink.Gather(ctx, log.Query{Turbine: r.Turbine, Kinds: sample.KindsOf(kinds...), Span: span, Arrived: true})
-	}
-	return append(read(fast, sample.Second), read(slow, slowest)...)
-}
-
-func atSource(points []sample.Point) []Reading {
-	readings := make([]Reading, len(points))
-	for i, p := range points {
-		readings[i] = Reading{Time: p.Time - p.Offset, Value: p.Value, Quality: p.Quality}
-	}
-	return readings
 }
 
 // flag gives it the quality under which the farm keeps it.
@@ -184,12 +170,16 @@ func lacking(s *Sensor, own, farms []Reading, isCovered bool) (missing []Reading
 		}
 		return at, has
 	}
-	isOwn := map[sample.Time]bool{}
-	for _, r := range own {
-		isOwn[r.Time] = isOwn[r.Time] || !r.Lost
+	inOrder := inTimeOrder(own)
+	isOwn := func(t sample.Time) (has bool) {
+		i, _ := slices.BinarySearchFunc(inOrder, Reading{Time: t}, byTime)
+		for ; i < len(inOrder) && inOrder[i].Time == t; i++ {
+			has = has || !inOrder[i].Lost
+		}
+		return has
 	}
 	// isOthers reports whether the farm has a sample at some place, under a time that this connection never got.
-	isOthers := func(i int) bool { return i >= 0 && i < len(farms) && !isOwn[farms[i].Time] }
+	isOthers := func(i int) bool { return i >= 0 && i < len(farms) && !isOwn(farms[i].Time) }
 	step := s.Interval() * 3 / 2
 	for i, r := range own {
 		next, has := find(r)

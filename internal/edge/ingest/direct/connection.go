@@ -20,6 +20,8 @@ const (
 	slack = 400 * sample.Millisecond
 	// settlesAfter is how long a connection must have lasted to show that nothing was lost when another ended.
 	settlesAfter = series.AliveGap + 2*sample.Second
+	// mostWaiting is how many readings may wait for their reader. Beyond that the device's own queues hold them.
+	mostWaiting = 1 << 19
 )
 
 // received is a message, or else the end of a connection.
@@ -52,7 +54,10 @@ type connection struct {
 	// record puts a message in the spool.
 	record func(*received)
 	inbox  chan *received
-	rooms  chan []Reading // Of messages that have been let go.
+	// waiting counts the readings in that. taken signals that it has fallen.
+	waiting atomic.Int64
+	taken   chan struct{}
+	rooms   chan []Reading // Of messages that have been let go.
 	// hasClock says that the device dates its messages itself.
 	hasClock bool
 	// fitting is its reader's latest.
@@ -134,7 +139,17 @@ func (c *connection) Deliver(m Message) {
 	r := &received{Message: m, read: now, at: at, sampled: sampled, lag: c.lag, epoch: epoch, connected: c.connected, began: c.began, fitting: c.reads}
 	c.mu.Unlock()
 	c.record(r)
+	c.waiting.Add(int64(len(r.Readings)))
 	c.inbox <- r
+	for c.waiting.Load() > mostWaiting {
+		<-c.taken
+	}
+}
+
+// noteTaken takes each message that leaves the inbox.
+func (c *connection) noteTaken(m *received) {
+	c.waiting.Add(-int64(len(m.Readings)))
+	chans.Signal(c.taken)
 }
 
 // measureLag lets the lag grow only slowly, since a message that is held up shows nothing of the clock. The log keeps it to a millisecond.
@@ -159,7 +174,7 @@ func (c *connection) Room() []Reading {
 
 // giveBack takes the readings of a message that has been let go, unless they have the room of a backlog's.
 func (c *connection) giveBack(readings []Reading) {
-	if cap(readings) > 2*len(readings) {
+	if cap(readings) > min(2*len(readings), mostCompared) {
 		return
 	}
 	select {

@@ -35,6 +35,8 @@ type Message struct {
 	// Span is the time in which the readings were taken, by a clock that all the device's readers share. It begins where the last one ended.
 	Span     sample.Span
 	Readings []Reading
+	// Ahead is how far beyond its span some were taken, where others of that time have yet to be.
+	Ahead sample.Time
 	// Pace is how soon the next message is due, even if it has no readings.
 	Pace sample.Time
 	// Confirms says that each report-on-change value which has no reading still holds.

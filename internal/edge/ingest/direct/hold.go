@@ -4,6 +4,7 @@ import (
 	"context"
 	"slices"
 
+	"github.com/windsnap/windsnap/internal/edge/sched"
 	"github.com/windsnap/windsnap/internal/sample"
 )
 
@@ -19,6 +20,8 @@ const (
 	// One that has been written is held until it is on two disks, or for writtenHold. It is then in the log of an edge that is alone.
 	writtenHold = 20 * sample.Second
 	mostSpans   = 8 // Of each sort, in a Status.
+	// mostCompared is how many readings are compared at once, unless one message has more.
+	mostCompared = 1 << 16
 )
 
 // held is a message that may not be on two disks yet.
@@ -31,22 +34,26 @@ type held struct {
 	// isReported says that its first values need no report of their own.
 	isReported bool
 	excuses    map[miss]*excuse
+	// changed has the report-on-change sensors of its readings. It is nil until that is first asked.
+	changed []int32
 
 	// The reader's mutex guards the rest.
 	written, kept bool
-	isSecured     bool // Its samples are on two disks, though it may not be kept yet.
-	keptShare     Set  // The sensors that are on two disks, where this edge has written only some.
+	lastWrite     *batch // Of those that are no copies.
+	isSecured     bool   // Its samples are on two disks, though it may not be kept yet.
+	keptShare     Set    // The sensors that are on two disks, where this edge has written only some.
 }
 
 // look lets go of the messages that the farm has, and writes those that it may not get otherwise.
 func (r *reader) look(ctx context.Context, v *rivals, now sample.Time) {
-	if due := r.due(v, now); due > 0 {
-		if r.fill(ctx, r.held[:due]); r.held[due-1].Lacks == "" {
+	if from, to := r.due(v, now); from < to {
+		to = r.sliceEnd(from, to)
+		if r.fill(ctx, from, to); r.held[to-1].Lacks == "" {
 			r.filled = now
 		}
 	}
 	if from, to := r.unattended(v, now); from < to {
-		r.copy(ctx, from, to, v)
+		r.copy(ctx, from, r.sliceEnd(from, to), v)
 		r.standsIn = r.standsIn || r.share == ""
 	}
 	r.checkExcuses(ctx, v, now)
@@ -54,8 +61,33 @@ func (r *reader) look(ctx context.Context, v *rivals, now sample.Time) {
 	r.release(now)
 }
 
-// due counts the oldest messages, up to the last that no other edge will keep.
-func (r *reader) due(v *rivals, now sample.Time) (due int) {
+// sliceEnd takes a range of the held messages, and returns the end of those that are compared first.
+func (r *reader) sliceEnd(from, to int) int {
+	readings := 0
+	for i := from; i < to; i++ {
+		if readings += len(r.held[i].Readings); readings > mostCompared && i > from {
+			return i
+		}
+	}
+	return to
+}
+
+// roomToCompare waits for the edge's other readers, if a range of the held messages is well over a slice, as one message of a backlog may be.
+func (r *reader) roomToCompare(ctx context.Context, from, to int) (leave func()) {
+	const bytesEach = 200 // Its copy, the farm's, and its write.
+	readings := 0
+	for _, m := range r.held[from:to] {
+		readings += len(m.Readings)
+	}
+	if readings <= 2*mostCompared {
+		return func() {}
+	}
+	_, leave = sched.Hold(sched.By(ctx, sched.Intake, r.held[from].read.UTC()), readings*bytesEach)
+	return leave
+}
+
+// due returns the range of the held messages from the first that is not written yet, up to the last that no other edge will keep.
+func (r *reader) due(v *rivals, now sample.Time) (from, to int) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	for i, m := range r.held {
@@ -64,12 +96,15 @@ func (r *reader) due(v *rivals, now sample.Time) (due int) {
 			break
 		}
 		m.kept = m.kept || v.haveKept(m)
-		isOthersWork := v.isUnsure || m.Span.To > v.pendingFrom || m.Lacks != "" && v.areConnected()
-		if !m.kept && !m.written && (age >= mostHold || !isOthersWork) {
-			due = i + 1
+		isOthersWork := v.isUnsure || m.reach().To > v.pendingFrom || m.Lacks != "" && v.areConnected()
+		switch isOpen := !m.kept && !m.written; {
+		case isOpen && (age >= mostHold || !isOthersWork):
+			to = i + 1
+		case !isOpen && from == i:
+			from++
 		}
 	}
-	return due
+	return from, to
 }
 
 // unattended returns the range of the held messages that must be copied now.
@@ -96,7 +131,18 @@ func (r *reader) unattended(v *rivals, now sample.Time) (from, to int) {
 
 // owes reports whether a message may have the end of a pulse whose start only this edge has written.
 func (r *reader) owes(m *held) bool {
-	return len(r.owed) > 0 && !m.offered && slices.ContainsFunc(m.Readings, func(reading Reading) bool { return r.owed[reading.Sensor] })
+	if len(r.owed) == 0 || m.offered {
+		return false
+	}
+	if m.changed == nil {
+		m.changed = []int32{}
+		for i := range m.Readings {
+			if sensor := m.Readings[i].Sensor; !r.isPeriodic[sensor] {
+				m.changed = append(m.changed, sensor)
+			}
+		}
+	}
+	return slices.ContainsFunc(m.changed, func(sensor int32) bool { return r.owed[sensor] })
 }
 
 func (r *reader) release(now sample.Time) {
@@ -146,9 +192,11 @@ func (r *reader) await(messages []*held, share Set, b *batch) {
 	wait, isAll, isCopy := b.start(), share == r.every, share == ""
 	messages, r.wrote = slices.Clone(messages), sample.Now()
 	r.mu.Lock()
-	takeovers, fitted := r.takeovers, r.line.fitting.Load()
+	fitted := r.line.fitting.Load()
 	for _, m := range messages {
-		m.written, m.offered = m.written || isAll, m.offered || isAll
+		if m.written, m.offered = m.written || isAll, m.offered || isAll; !isCopy {
+			m.lastWrite = b
+		}
 	}
 	r.mu.Unlock()
 	r.all.work.Go(func() {
@@ -167,7 +215,7 @@ func (r *reader) await(messages []*held, share Set, b *batch) {
 			case err == nil && m.fitting == fitted:
 				m.keptShare = share
 			case err == nil, isCopy:
-			case takeovers == r.takeovers: // Else it has been written again since.
+			case m.lastWrite == b: // Else it has been written again since.
 				m.written, r.whole = false, false
 			}
 		}

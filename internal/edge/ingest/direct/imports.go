@@ -176,7 +176,7 @@ func (r *reader) refit(next *Device, c change) {
 // moveMarks does for what a reader has noted of a message what refit does for the message.
 func (m *held) moveMarks(c change) {
 	excuses := m.excuses
-	m.keptShare, m.excuses = c.setOf(m.keptShare), map[miss]*excuse{}
+	m.keptShare, m.excuses, m.changed = c.setOf(m.keptShare), map[miss]*excuse{}, nil
 	for what, e := range excuses {
 		if what.sensor = c.places[what.sensor]; what.sensor >= 0 {
 			m.excuses[what] = e

@@ -52,12 +52,11 @@ func (r *reader) noteMade(ctx context.Context, m *held) {
 	r.void(ctx, m, found)
 }
 
-// compareMade takes what has been gathered for a comparison. Other edges, or an earlier process, may have made samples for other times than this reader.
-func (r *reader) compareMade(ctx context.Context, entries []log.Entry, messages []*held) {
-	if !r.mayBeSteady {
+// compareMade takes the made samples that a comparison has found. Other edges, or an earlier process, may have made samples for other times than this reader.
+func (r *reader) compareMade(ctx context.Context, made [][]Reading, messages []*held) {
+	if !slices.ContainsFunc(made, func(list []Reading) bool { return len(list) > 0 }) {
 		return
 	}
-	made := r.madeIn(entries)
 	for _, m := range messages {
 		r.void(ctx, m, m.overtakings(m.Readings, made))
 	}
@@ -71,20 +70,24 @@ func (r *reader) compareMade(ctx context.Context, entries []log.Entry, messages 
 // madeIn returns the made samples that stand in some entries, by sensor.
 func (d *Device) madeIn(entries []log.Entry) [][]Reading {
 	made := make([][]Reading, len(d.Sensors))
-	var ofKind [][]series.Reading
 	for i := range d.Sensors {
-		s := &d.Sensors[i]
-		if !s.MayBeSteady {
-			continue
-		}
-		if s.Index == 0 {
-			ofKind = series.Made(entries, s.Shape)
-		}
-		for _, r := range ofKind[s.Index] {
-			made[i] = append(made[i], Reading{Time: r.Time, Value: r.Value, Quality: r.Quality, Age: r.Age()})
+		if d.Sensors[i].Index == 0 {
+			d.noteMadeIn(made, i, entries)
 		}
 	}
 	return made
+}
+
+// noteMadeIn is madeIn for one kind, which it takes by its first sensor.
+func (d *Device) noteMadeIn(made [][]Reading, first int, entries []log.Entry) {
+	if !d.Sensors[first].MayBeSteady {
+		return
+	}
+	for i, list := range series.Made(entries, d.Sensors[first].Shape) {
+		for _, r := range list {
+			made[first+i] = append(made[first+i], Reading{Time: r.Time, Value: r.Value, Quality: r.Quality, Age: r.Age()})
+		}
+	}
 }
 
 // overtakings takes some of a message's readings. It deletes the made samples that those overtake.

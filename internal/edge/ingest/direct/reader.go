@@ -82,7 +82,6 @@ type reader struct {
 	share Set
 	// whole says that the farm has been given all that is held of those, so that the next message can just be added.
 	writing, whole bool
-	takeovers      int
 	// These are as in a Status. Only run changes vouched and unread.
 	read, kept                           sample.Spans
 	unread                               Set
@@ -94,7 +93,7 @@ func newReader(ctx context.Context, all *Readers, d *Device) *reader {
 	r.setDevice(d)
 	r.lastChange, r.disputes, r.elsewhere = make([]sample.Time, len(d.Sensors)), make([]dispute, len(d.Sensors)), make([]elsewhere, len(d.Sensors))
 	r.made = make([]lastMade, len(d.Sensors))
-	r.line = &connection{inbox: make(chan *received, 16), rooms: make(chan []Reading, 8), heard: sample.Now(), log: all.Inputs.Log.With("turbine", d.Turbine, "address", d.Address.String())}
+	r.line = &connection{inbox: make(chan *received, 16), taken: make(chan struct{}, 1), rooms: make(chan []Reading, 8), heard: sample.Now(), log: all.Inputs.Log.With("turbine", d.Turbine, "address", d.Address.String())}
 	r.attended.Store(int64(sample.Now()))
 	r.line.hasClock = d.Protocol == catalog.OPCUA
 	r.line.fitting.Store(newFitting(d, change{}))
@@ -151,6 +150,9 @@ func (r *reader) run(ctx context.Context) {
 	for inbox := r.line.inbox; inbox != nil || len(r.held) > 0 && ctx.Err() == nil; {
 		select {
 		case m, isOpen := <-inbox:
+			if isOpen {
+				r.line.noteTaken(m)
+			}
 			switch {
 			case !isOpen:
 				inbox = nil

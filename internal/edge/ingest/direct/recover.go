@@ -162,7 +162,8 @@ func (all *Readers) makeUp(ctx context.Context, run run) error {
 	for _, m := range r.held {
 		r.noteMade(ctx, m)
 	}
-	b, compared := r.newBatch(ctx, last), r.compare(ctx, 0, len(r.held), r.every.Has)
+	leave := r.roomToCompare(ctx, 0, len(r.held))
+	b, compared := r.newBatch(ctx, last), r.compare(ctx, 0, len(r.held), r.every.Has, false)
 	for i := range compared {
 		c := &compared[i]
 		c.lacking = slices.DeleteFunc(c.lacking, func(reading Reading) bool { return reading.Initial && c.restates })
@@ -172,7 +173,9 @@ func (all *Readers) makeUp(ctx context.Context, run run) error {
 	}
 	b.addUnvouched(r.held, compared)
 	b.addPeriodic(r.held, compared)
-	err := b.start()()
+	wait := b.start()
+	leave()
+	err := wait()
 	if b.unsettles {
 		all.mu.Lock()
 		defer all.mu.Unlock()

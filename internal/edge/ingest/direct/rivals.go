@@ -161,18 +161,21 @@ func (v *rivals) leftOver() (unread Set) {
 	return unread
 }
 
+// reach is the time that another edge must have read, to have all that a message has.
+func (m *Message) reach() sample.Span { return sample.Span{From: m.Span.From, To: m.Span.To + m.Ahead} }
+
 // needsNoMore reports whether an edge reads all of a message's sensors that are not kept yet.
 func (m *held) needsNoMore(s *Status) bool {
 	return Set(s.Unread).minus(m.Unread).minus(m.keptShare) == ""
 }
 
 func (v *rivals) haveKept(m *held) bool {
-	return slices.ContainsFunc(v.fresh, func(s Status) bool { return s.Kept.Covers(m.Span) && m.needsNoMore(&s) })
+	return slices.ContainsFunc(v.fresh, func(s Status) bool { return s.Kept.Covers(m.reach()) && m.needsNoMore(&s) })
 }
 
 // haveInHand reports whether a message's time waits only for the disks. A second write would wait for the same.
 func (v *rivals) haveInHand(m *held) bool {
-	return slices.ContainsFunc(v.atWork, func(s Status) bool { return s.Read.Covers(m.Span) && m.needsNoMore(&s) })
+	return slices.ContainsFunc(v.atWork, func(s Status) bool { return s.Read.Covers(m.reach()) && m.needsNoMore(&s) })
 }
 
 // haveRead reports whether they have got all of a sensor's changes in a span. They see to it that the farm does.

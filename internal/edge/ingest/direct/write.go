@@ -42,6 +42,7 @@ type batch struct {
 	sinceTurn int
 	// unsettles is for Status.Unsettled.
 	unsettles bool
+	usual     field.Reading // It is kept for addSample.
 }
 
 // newBatch takes the newest message that it will have.
@@ -104,6 +105,7 @@ func (b *batch) start() (wait func() error) {
 		for _, wait := range b.waits {
 			b.err = errors.Join(b.err, wait())
 		}
+		b.waits = nil // Its messages may outlast it.
 		return b.err
 	}
 }
@@ -123,6 +125,17 @@ func (b *batch) add(r Reading, mode field.Mode, born sample.Time) {
 	}
 }
 
+// addSample is add for a periodic sensor, and quicker.
+func (b *batch) addSample(r *Reading) {
+	if r.Lost || r.Initial {
+		b.add(*r, field.Live, 0)
+	} else if b.part != nil && b.write.Len() < field.HalfFull || b.hasRoom() {
+		usual := &b.usual
+		usual.Time, usual.Value, usual.Quality, usual.Status, usual.Age, usual.Session = r.Time, r.Value, r.Quality, r.Status, r.Age, b.session
+		b.write.AddAgain(0, b.part, b.names[r.Sensor], &b.memos[r.Sensor], usual)
+	}
+}
+
 // confirm says that the device was alive throughout a message, unless its samples show that.
 func (b *batch) confirm(m *held) {
 	isSign := func(r Reading) bool {
@@ -139,14 +152,12 @@ func (b *batch) confirm(m *held) {
 // writeNext writes the share of a message that follows the last one written.
 func (r *reader) writeNext(ctx context.Context, m *held, v *rivals) {
 	b := r.newBatch(ctx, m)
-	usual := field.Reading{Session: b.session}
 	for i := range m.Readings {
 		if !r.writing && !r.share.Has(int(m.Readings[i].Sensor)) {
 			continue
 		}
-		if one := &m.Readings[i]; !one.Lost && !one.Initial && r.isPeriodic[one.Sensor] && (b.part != nil && b.write.Len() < field.HalfFull || b.hasRoom()) {
-			usual.Time, usual.Value, usual.Quality, usual.Status, usual.Age = one.Time, one.Value, one.Quality, one.Status, one.Age
-			b.write.AddAgain(0, b.part, r.names[one.Sensor], &r.memos[one.Sensor], &usual)
+		if one := &m.Readings[i]; !one.Lost && r.isPeriodic[one.Sensor] {
+			b.addSample(one)
 			continue
 		}
 		reading := m.Readings[i]
@@ -155,8 +166,6 @@ func (r *reader) writeNext(ctx context.Context, m *held, v *rivals) {
 			if *last = 0; !m.isLossExcused(v, reading, m.Span.Hull(sample.Span{From: reading.Time, To: m.Span.To})) {
 				b.add(reading, field.Live, 0)
 			}
-		case !r.Sensors[reading.Sensor].OnChange:
-			b.add(reading, field.Live, 0)
 		case *last == 0:
 			b.vouch(reading, m)
 		case reading.Time < *last: // Only then does its arrival count. Where two edges write, theirs cross.
@@ -173,9 +182,11 @@ func (r *reader) writeNext(ctx context.Context, m *held, v *rivals) {
 	r.await([]*held{m}, r.share, b)
 }
 
-// fill writes what the farm lacks of the oldest messages.
-func (r *reader) fill(ctx context.Context, messages []*held) {
-	b, compared := r.newBatch(ctx, messages[len(messages)-1]), r.compare(ctx, 0, len(messages), r.every.Has)
+// fill writes what the farm lacks of a range of the held messages.
+func (r *reader) fill(ctx context.Context, from, to int) {
+	defer r.roomToCompare(ctx, from, to)()
+	messages := r.held[from:to]
+	b, compared := r.newBatch(ctx, r.held[to-1]), r.compare(ctx, from, to, r.every.Has, false)
 	b.addUnvouched(messages, compared)
 	b.addPeriodic(messages, compared)
 	r.await(messages, r.every, b)
@@ -183,13 +194,14 @@ func (r *reader) fill(ctx context.Context, messages []*held) {
 
 // copy is fill for a range of the held messages that another edge may yet write. They stay held.
 func (r *reader) copy(ctx context.Context, from, to int, v *rivals) {
+	defer r.roomToCompare(ctx, from, to)()
 	messages, isRead := r.held[from:to], make([]bool, len(r.Sensors))
 	for _, m := range messages {
 		for _, reading := range m.Readings {
 			isRead[reading.Sensor] = true
 		}
 	}
-	b, compared := r.newBatch(ctx, r.held[to-1]), r.compare(ctx, from, to, func(sensor int) bool { return isRead[sensor] })
+	b, compared := r.newBatch(ctx, r.held[to-1]), r.compare(ctx, from, to, func(sensor int) bool { return isRead[sensor] }, false)
 	for i, c := range compared {
 		// Another connection may yet show that a first value is no change. It may make up for a loss, and else tells of its own.
 		mayWait := func(r Reading) bool { return r.message < 0 || r.Initial && c.restates || r.Lost && v.areConnected() }
@@ -221,14 +233,7 @@ func (b *batch) addUnvouched(messages []*held, compared []comparison) {
 
 // addPeriodic gives each message's lacking samples and signs of life a write of their own, which says when they came. A test of silence goes by that.
 func (b *batch) addPeriodic(messages []*held, compared []comparison) {
-	lacking := make([][]Reading, len(messages))
-	for i, c := range compared {
-		for _, reading := range c.lacking {
-			if at := max(0, reading.message); b.isPeriodic[i] {
-				lacking[at] = append(lacking[at], reading)
-			}
-		}
-	}
+	done := make([]int, len(compared)) // Of each sensor's lacking readings.
 	for at, m := range messages {
 		if m.read != b.came {
 			b.flush()
@@ -236,8 +241,10 @@ func (b *batch) addPeriodic(messages []*held, compared []comparison) {
 		}
 		b.session = b.sessionIn(m.epoch)
 		b.vouchFromStart(m, compared)
-		for _, reading := range lacking[at] {
-			b.add(reading, field.Live, 0)
+		for i := range compared {
+			for lacking := compared[i].lacking; b.isPeriodic[i] && done[i] < len(lacking) && int(lacking[done[i]].message) <= at; done[i]++ {
+				b.addSample(&lacking[done[i]])
+			}
 		}
 		b.confirm(m)
 	}
@@ -246,13 +253,17 @@ func (b *batch) addPeriodic(messages []*held, compared []comparison) {
 // takeOver writes what the farm lacks of its share of all that is held, and has the connection vouch for those values from its last message on.
 func (r *reader) takeOver(ctx context.Context, v *rivals) {
 	r.mu.Lock()
-	r.takeovers, r.whole = r.takeovers+1, true
+	r.whole = true
 	r.mu.Unlock()
-	last := r.held[len(r.held)-1]
-	b, compared := r.newBatch(ctx, last), r.compare(ctx, 0, len(r.held), r.share.Has)
+	from := r.fillBacklog(ctx)
+	if r.writing { // A standby's share is a few sensors.
+		defer r.roomToCompare(ctx, from, len(r.held))()
+	}
+	messages, last := r.held[from:], r.held[len(r.held)-1]
+	b, compared := r.newBatch(ctx, last), r.compare(ctx, from, len(r.held), r.share.Has, true)
 	b.opensView, r.epoch, r.tookOver, r.lag = last.epoch != r.epoch, last.epoch, last.at, last.lag
 	last.isReported = true
-	for _, m := range r.held {
+	for _, m := range messages {
 		r.checkFirstValues(ctx, m, compared)
 	}
 	for i, c := range compared { // Changes go first, since signs of life move their frontier on.
@@ -269,8 +280,26 @@ func (r *reader) takeOver(ctx context.Context, v *rivals) {
 	if r.hasChanges && b.hasRoom() {
 		b.write.Unbroken(b.part, r.unbroken(v))
 	}
-	b.addPeriodic(r.held, compared)
-	r.await(r.held, r.share, b)
+	b.addPeriodic(messages, compared)
+	r.await(messages, r.share, b)
+}
+
+// fillBacklog returns the first of the held messages that a takeover must compare. A writer first fills all but their last slice.
+func (r *reader) fillBacklog(ctx context.Context) (from int) {
+	last := len(r.held) - 1
+	for {
+		r.mu.Lock()
+		for from < last && (r.held[from].kept || r.held[from].written) && !r.owes(r.held[from]) {
+			from++
+		}
+		r.mu.Unlock()
+		to := r.sliceEnd(from, last)
+		if to == last || !r.writing {
+			return from
+		}
+		r.fill(ctx, from, to)
+		from = to
+	}
 }
 
 // addChanges is takeOver for a report-on-change sensor. It reports false if that must be done again with the next message.

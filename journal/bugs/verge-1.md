@@ -1,0 +1,17 @@
+# verge-1: on a farm that reads OPC UA, one edge's restart starts a collapse that doesn't mend
+
+**Found by** an independent test at the farm's limits, with 60 turbines on three edges of two cores.
+
+**How it showed.** After one edge was killed and restarted, the farm went from 1.5 to 5.2 cores and to 8.5 GB an edge. 31 of 46 alerts had not been raised 80 s later.
+
+**Cause.** A reader compares its messages with the logs whenever another edge's status is late, so most when edges are busiest. Each comparison decoded all of the turbine from 3 s before its messages up to the present, once for each kind.
+A fill or a takeover also compared everything held, including what only waited for its disks. Nothing bounded a comparison, or the messages that waited for a reader, in bytes.
+
+**Fix.** Periodic samples are looked for at their own times, and decoded in one pass (`direct/gather.go`). Those with a doubtful clock are still found by arrival, but only around their messages.
+Only a takeover or a first value looks at changes up to the present. What is written or kept is not compared again. A backlog is compared in slices, one long message takes room from the scheduler, and a connection waits once half a million readings do.
+
+**Tests.** `direct/cost_test.go`. A standby that was 2 s late read 140 bytes of the logs for each new one, and must now stay under 20 at 2 s and at 20 s.
+
+**Cost.** A reader that stays behind leaves its backlog in the server's queues sooner. If those overflow at both edges, that is a listed gap.
+
+**What is left.** A report-on-change kind is read back to its last carry at each comparison. That doesn't grow with lateness, but a farm whose fast sensors all report on change gains less.
