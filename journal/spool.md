@@ -50,4 +50,3 @@ The builds did not run at the same load, so this says nothing of what the spool 
 ## What is left
 
 A power cut still takes what has not been synced: the last 100 ms, or more on a disk that is slow. If the only disks that have a message never return, it is lost.
-Modbus answers are delivered after each round of requests, so those before a request that hangs wait up to 3 s in memory.

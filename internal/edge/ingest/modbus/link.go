@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"math"
 	"time"
 
 	"github.com/simonvetter/modbus"
@@ -40,6 +41,14 @@ type link struct {
 	answered map[*block]bool
 	// waitsFor, if set, is told once when the device is away. It reports whether to wait until that is back.
 	waitsFor func(why error) bool
+
+	habits
+	pacing     *pacing   // Nil if it only goes by its habits.
+	answeredAt time.Time // When the last answer came, on this connection.
+	timeouts   int       // Of this connection, before its first answer.
+	// isAwake says that the device has answered on some connection. silent counts those that were left before then.
+	isAwake bool
+	silent  int
 }
 
 func openLink(dial func() (Client, error)) (*link, error) {
@@ -53,12 +62,30 @@ func openLink(dial func() (Client, error)) (*link, error) {
 func (l *link) close() {
 	if l.client != nil {
 		_ = l.client.Close() // Nothing has been written to it but requests.
-		l.client, l.isUsed = nil, false
+		l.client, l.isUsed, l.answeredAt, l.timeouts = nil, false, time.Time{}, 0
 	}
 }
 
-// read fails with a refusal, a break, or why there is no connection.
+// read fails with a refusal, a break, or why there is no connection. It asks again if the request may only have come too soon.
 func (l *link) read(ctx context.Context, b *block) ([]uint16, error) {
+	after := time.Duration(math.MaxInt64)
+	if !l.answeredAt.IsZero() {
+		if rest := l.pause - time.Since(l.answeredAt); rest > 0 {
+			chans.Sleep(ctx, rest)
+		}
+		after = time.Since(l.answeredAt)
+	}
+	words, err := l.ask(ctx, b)
+	if l.pacing == nil || !l.pacing.mayBeHasty(err, after) || b.refusedSince != 0 || !chans.Sleep(ctx, longestPause-time.Since(l.answeredAt)) {
+		return words, err
+	}
+	if words, err = l.ask(ctx, b); err == nil {
+		l.pacing.slowDown(&l.habits, after)
+	}
+	return words, err
+}
+
+func (l *link) ask(ctx context.Context, b *block) ([]uint16, error) {
 	if err := l.connect(ctx, b); err != nil {
 		return nil, err
 	}
@@ -66,22 +93,41 @@ func (l *link) read(ctx context.Context, b *block) ([]uint16, error) {
 	l.asked = sample.Now()
 	words, err := b.read(l.client)
 	if l.isUsed = true; errors.Is(err, modbus.ErrRequestTimedOut) {
-		l.close() // The device may never answer on it again.
+		if l.outlastsTimeout() && l.isAwake && ctx.Err() == nil {
+			return l.ask(ctx, b)
+		}
 		return nil, err
 	}
 	if err == nil || isRefusal(err) {
-		l.answered[b] = true
+		if !l.isAwake {
+			l.isAwake, l.wakesAfter = true, l.timeouts
+		}
+		l.answered[b], l.answeredAt = true, time.Now()
 		return words, err
 	}
 	switch l.close(); {
 	case wasUsed:
-		return l.read(ctx, b)
+		return l.ask(ctx, b)
 	case errors.Is(err, modbus.ErrProtocolError):
 		return nil, errOddAnswer
 	case errors.Is(err, modbus.ErrBadUnitId):
 		return nil, errOtherUnit
 	}
 	return nil, errHungUp
+}
+
+// outlastsTimeout keeps a connection that may not have woken yet. It leaves any other, since the device may never answer on that again.
+func (l *link) outlastsTimeout() bool {
+	most := l.wakesAfter
+	if !l.isAwake {
+		most = wakings[l.silent%len(wakings)]
+	}
+	if l.timeouts++; l.answeredAt.IsZero() && l.timeouts <= most {
+		return true
+	}
+	l.silent++
+	l.close()
+	return false
 }
 
 // connect takes the block that waits for it.

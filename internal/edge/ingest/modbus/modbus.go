@@ -93,6 +93,7 @@ type poller struct {
 	answeredIn sample.Time
 	waits      int
 	lastMute   error
+	early
 }
 
 // state is how one sensor's polls have gone.
@@ -112,7 +113,7 @@ func PollOver(ctx context.Context, dial func() (Client, error), sensors []direct
 	defer l.close()
 	p := &poller{link: l, prober: prober{dial: dial}, line: line, sensors: sensors, states: make([]state, len(sensors)), blocks: blocksOf(sensors)}
 	p.began, p.message.Span.From, p.answeredIn = sample.Now(), sample.Now(), slowAnswer
-	l.waitsFor = p.waitsFor
+	l.waitsFor, l.pacing = p.waitsFor, pacingFor(p.blocks)
 	if err = p.run(ctx); ctx.Err() == nil {
 		p.deliverLast()
 	}
@@ -138,6 +139,7 @@ func (p *poller) run(ctx context.Context) error {
 			next = now
 			chans.Sleep(ctx, time.Duration(min(p.link.asked-now, 0)+askAgain)) // A device that is full hangs up at once.
 		} else if isDelivered {
+			p.isMidRound = false
 			p.deliver(end, min(longestPace+now-began, records.OnTime))
 		}
 		if !chans.Sleep(ctx, time.Duration(min(next, now+longestPace)-sample.Now())) || ctx.Err() != nil {
@@ -152,12 +154,13 @@ func (p *poller) run(ctx context.Context) error {
 // waitsFor takes why the device is away. If its last connection was too short for a whole poll, the poller keeps its place for as long as it takes.
 // To begin again would be to ask for the first blocks alone, each time.
 func (p *poller) waitsFor(why error) bool {
+	p.endWait()
 	isLeftOut := func(b *block) bool { return b.parts == nil && !b.isMute && !p.link.answered[b] }
 	if len(p.link.answered) == 0 || !slices.ContainsFunc(slices.Collect(walk(p.blocks)), isLeftOut) {
 		return false
 	}
-	if m := &p.message; len(m.Readings) > 0 {
-		p.deliver(max(m.Span.From+1, min(p.link.asked, p.nextDue(sample.Second)-1)), records.OnTime)
+	if len(p.message.Readings) > 0 {
+		p.deliverEarly(records.OnTime)
 	}
 	p.line.Interrupted(why)
 	return true
@@ -189,14 +192,16 @@ func (p *poller) deliver(end, pace sample.Time) {
 		p.isNews, m.Unread = false, direct.SetOf(len(p.states), func(i int) bool { return p.states[i].refusal != nil })
 	}
 	m.Span.To, m.Pace, m.Confirms = end, pace, true
+	unread := m.Unread
+	p.noteDelivery(&m)
 	p.line.Deliver(m)
-	p.message = direct.Message{Span: sample.Span{From: end}, Readings: p.line.Room(), Unread: m.Unread}
+	p.message = direct.Message{Span: sample.Span{From: end}, Readings: p.line.Room(), Unread: unread}
 }
 
 // deliverLast gives the readings that came before a failure, if any.
 func (p *poller) deliverLast() {
 	m := &p.message
-	if !slices.ContainsFunc(m.Readings, func(r direct.Reading) bool { return !r.Lost }) {
+	if !p.isMidRound && !slices.ContainsFunc(m.Readings, func(r direct.Reading) bool { return !r.Lost }) {
 		return
 	}
 	m.Span.To = m.Span.From + 1
@@ -211,7 +216,7 @@ func (p *poller) deliverLast() {
 // pollDue reads the blocks whose time has come, the fastest first. Once a faster one is due again, it reads only one of each rate, and any that has missed a slot.
 func (p *poller) pollDue(ctx context.Context) error {
 	if p.prober.witness != nil {
-		p.prober.goOn(ctx, p.blocks, p.answeredIn)
+		p.prober.goOn(ctx, p.blocks, p.answeredIn, p.link.habits)
 	}
 	hasSteppedBack := sample.Now() < p.link.asked
 	var interval, fasterDue sample.Time // Of the last request.
@@ -262,7 +267,7 @@ func (p *poller) mayBeHeldUp() bool {
 // isCrowdedOut takes a block that has failed on a new connection. The device may have given its only room to another, such as the prober's.
 func (p *poller) isCrowdedOut(ctx context.Context, b *block) bool {
 	if witness := p.prober.witness; witness != nil && witness != b {
-		_, err := p.link.read(ctx, witness)
+		_, err := p.read(ctx, witness)
 		return isBreak(err)
 	}
 	return p.prober.probes != nil
@@ -320,7 +325,7 @@ func (p *poller) setRefusal(sensor int, err error) {
 }
 
 func (p *poller) pollOne(ctx context.Context, b *block) error {
-	words, err := p.link.read(ctx, b)
+	words, err := p.read(ctx, b)
 	if err != nil {
 		return err
 	}

@@ -22,8 +22,8 @@ type probe struct {
 	isMute, hasAnswered bool
 }
 
-// goOn takes how long an answer usually takes. It never waits.
-func (p *prober) goOn(ctx context.Context, blocks []*block, usual sample.Time) {
+// goOn takes how long an answer usually takes, and the device's habits. It never waits.
+func (p *prober) goOn(ctx context.Context, blocks []*block, usual sample.Time, h habits) {
 	for p.probes != nil {
 		select {
 		case got, isOpen := <-p.probes:
@@ -42,7 +42,7 @@ func (p *prober) goOn(ctx context.Context, blocks []*block, usual sample.Time) {
 	if due := muteBlocks(blocks, sample.Now()); due != nil {
 		likeliestFirst(due, blocks)
 		p.probes = make(chan probe, len(due))
-		go p.ask(ctx, due, p.witness, usual, p.probes)
+		go p.ask(ctx, due, p.witness, usual, h, p.probes)
 	}
 }
 
@@ -81,20 +81,21 @@ func likeliestFirst(due, all []*block) {
 func (b *block) wake() { b.isMute, b.due = false, 0 }
 
 // ask ends its round at the first block that is still mute, since the connection may hang on that.
-func (p *prober) ask(ctx context.Context, blocks []*block, witness *block, usual sample.Time, probes chan<- probe) {
+func (p *prober) ask(ctx context.Context, blocks []*block, witness *block, usual sample.Time, h habits, probes chan<- probe) {
 	defer close(probes)
 	l, err := openLink(p.dial)
 	isServed := err == nil
 	if isServed {
 		defer l.close()
+		l.habits, l.isAwake = h, true
 		_, _ = l.read(ctx, witness) // Only whether its connection lasts counts.
 		isServed = l.client != nil
 	}
 	for _, b := range blocks {
 		got := probe{block: b}
-		if asked := sample.Now(); isServed {
+		if isServed {
 			_, err = l.read(ctx, b)
-			got.isMute, got.hasAnswered = isMute(err, sample.Now()-asked, usual), err == nil
+			got.isMute, got.hasAnswered = isMute(err, sample.Now()-l.asked, usual), err == nil
 			isServed = l.client != nil
 		}
 		if probes <- got; got.isMute {

@@ -1,0 +1,63 @@
+package modbus
+
+import (
+	"errors"
+	"time"
+
+	"github.com/simonvetter/modbus"
+)
+
+// Some devices pass over a request because of when it comes: in a connection's first seconds, or too soon after their last answer.
+// That looks like a mute register, so a link finds out which it is.
+
+const (
+	// The first pause that is tried lies between these. It is doubled from there.
+	leastPause, usualPause = 10 * time.Millisecond, 100 * time.Millisecond
+	// A request that fails after longestPause has not come too soon.
+	longestPause = 500 * time.Millisecond
+)
+
+// wakings has how many timeouts each of a link's connections outlasts, in turn, until the device first answers.
+// Most outlast none, since another sort of device never answers on a connection again once that has asked for a wrong register.
+var wakings = []int{1, 0, 0, 3, 0, 0}
+
+// habits is what a link has found out of its device.
+type habits struct {
+	// wakesAfter is how many timeouts a new connection may need before its first answer.
+	wakesAfter int
+	// pause is how long to wait after an answer.
+	pause time.Duration
+}
+
+// pacing finds a device's pause.
+type pacing struct {
+	// affordable is a pause that would cost no polls.
+	affordable time.Duration
+	// quickest is the shortest time after an answer at which the device has taken a request, up to twice longestPause.
+	quickest time.Duration
+	wasHasty bool // Once may be chance.
+}
+
+func pacingFor(blocks []*block) *pacing {
+	perSecond := 0.0
+	for _, b := range blocks {
+		perSecond += 1 / b.interval.Seconds()
+	}
+	return &pacing{affordable: min(max(time.Duration(float64(time.Second)/2/perSecond), leastPause), usualPause), quickest: 2 * longestPause}
+}
+
+// mayBeHasty takes how a request ended, and how long after an answer it was sent.
+func (p *pacing) mayBeHasty(err error, after time.Duration) bool {
+	if err == nil {
+		p.quickest = min(p.quickest, after)
+	}
+	return (errors.Is(err, modbus.ErrRequestTimedOut) || errors.Is(err, modbus.ErrServerDeviceBusy)) && max(after, leastPause/2) < p.quickest/2
+}
+
+// slowDown takes such a request that has then been answered after a rest.
+func (p *pacing) slowDown(h *habits, after time.Duration) {
+	if p.wasHasty {
+		h.pause = max(p.affordable, 2*after)
+	}
+	p.wasHasty = true
+}

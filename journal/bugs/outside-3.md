@@ -1,0 +1,14 @@
+# outside-3: a Modbus device that needs a pause between requests gives only its first block
+
+**Found by** an independent test with the brokers, controllers and files that sites have.
+
+**How it showed.** A device passed over a request that came within 30 ms of its last answer. Two of its three registers were named as not given, and 6 of 9 alerts were missed.
+
+**Cause.** A slot's requests went back to back, and the later blocks were taken for mute.
+
+**Fix.** A request that times out or is told "busy", much sooner after an answer than any that the device has taken, is sent again after a rest. Once that has helped twice, the link pauses after each answer.
+It starts with a pause that costs no polls, and doubles that as needed (`modbus/habits.go`). Once was not taken as enough: one lost request would have slowed a sound device for good.
+
+**Cost.** About 6 s at each connection of such a device. A mute register that is the second to be asked for holds up the others for 3 s more, once.
+
+**Tests.** `TestADeviceThatPassesOverRequestsByWhenTheyComeIsReadWhole`. `TestALostRequestSlowsNoDeviceDown` guards the other side.
