@@ -42,8 +42,10 @@ func (r *resending) schedule(number uint64, t *ticket) {
 	if end := t.made.Add(copyPatience); t.held != nil && end.Before(at) {
 		at = end
 	}
-	if t.waitsUntil.Before(at) && time.Now().Before(t.waitsUntil) {
-		at = t.waitsUntil
+	for _, end := range [...]time.Time{t.waitsUntil, t.made.Add(stuckAfter)} {
+		if !t.waitsUntil.IsZero() && end.Before(at) && time.Now().Before(end) {
+			at = end
+		}
 	}
 	r.agenda.add(number, at)
 }

@@ -20,6 +20,8 @@ const (
 	// primaryPatience is how long after its arrival an entry that no gateway will send again may wait for a primary that is out of reach.
 	// It counts as taken after a second, and needs the rest of that for its disks.
 	primaryPatience = 500 * time.Millisecond
+	// stuckAfter is how long it may wait for one that is in reach. Its taker gives it up soon after, and may be the last to have it.
+	stuckAfter = 6 * time.Second
 )
 
 var le = binary.LittleEndian
@@ -132,7 +134,7 @@ func (k *Keeper) receiver(t *ticket) (string, route.Tenure) {
 		return lane.Standby, route.Tenure{}
 	}
 	mayWait := t.waitsUntil.IsZero() || time.Now().Before(t.waitsUntil)
-	if !mayWait && lane.Primary != k.Self && !k.Mesh.Reachable(lane.Primary) {
+	if !mayWait && lane.Primary != k.Self && (!k.Mesh.Reachable(lane.Primary) || t.held == nil && time.Since(t.made) >= stuckAfter) {
 		return k.standIn(t), route.Tenure{}
 	}
 	return lane.Primary, lane.Tenure
