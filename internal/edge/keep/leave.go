@@ -33,6 +33,11 @@ func (k *Keeper) pollToSpare(ctx context.Context, edge string, request tallyRequ
 	if err := k.record(ctx, p); err != nil {
 		return nil, err
 	}
+	var turbines []int
+	if k.Read(func(s *state.State) { turbines = s.MayHaveReadApart(edge) }); turbines != nil {
+		return nil, fmt.Errorf("%s %w: since it went down, the others have at times had no connection to turbine %d, which it may have gone on reading; bring it back if you can",
+			edge, ErrOnlyCopy, turbines[0])
+	}
 	return p, p.spare(edge)
 }
 

@@ -1,6 +1,8 @@
 package state
 
 import (
+	"slices"
+
 	"github.com/windsnap/windsnap/internal/rule/plan"
 	"github.com/windsnap/windsnap/internal/sample"
 	"github.com/windsnap/windsnap/internal/snapshot/records"
@@ -61,6 +63,20 @@ func (s *State) TakenApart() (spans sample.Spans) {
 		}
 	}
 	return spans.Add(sample.Span{From: s.View.PartedFrom(), To: sample.Forever})
+}
+
+// MayHaveReadApart returns, for an edge that is down, the turbines to which the others have had no connection at some time since.
+// What an edge reads itself has no gateway to send it again.
+func (s *State) MayHaveReadApart(edge string) (turbines []int) {
+	member := s.View.Edges[edge]
+	away := sample.Span{From: max(s.Accounted[edge], member.Since-longAwaited), To: sample.Forever}
+	for outage, spans := range s.Outages {
+		if member.Role == Down && outage.Cause == NotConnected && spans.Meets(away) {
+			turbines = append(turbines, outage.Turbine)
+		}
+	}
+	slices.Sort(turbines)
+	return slices.Compact(turbines)
 }
 
 // PartedFrom returns since when two edges have been down, or sample.Forever.

@@ -10,6 +10,9 @@ import (
 // MostOutages is how many spans are kept of one Outage.
 const MostOutages = 256
 
+// NotConnected is the Cause of those in which a connection could not be made, or had broken.
+const NotConnected = "The farm had no connection to the turbine."
+
 // Outage is one way in which the edges' own connections to a turbine have lacked samples.
 type Outage struct {
 	_               struct{} `cbor:",toarray"`

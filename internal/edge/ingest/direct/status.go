@@ -4,6 +4,7 @@ import (
 	"errors"
 	"slices"
 
+	"github.com/windsnap/windsnap/internal/edge/state"
 	"github.com/windsnap/windsnap/internal/sample"
 	"github.com/windsnap/windsnap/internal/snapshot/records"
 )
@@ -52,7 +53,7 @@ type Cause string
 
 // The causes.
 const (
-	NotConnected    Cause = "The farm had no connection to the turbine."
+	NotConnected    Cause = state.NotConnected
 	ServerRestarted Cause = "The turbine's OPC UA server restarted."
 	ServerPaused    Cause = "The turbine's OPC UA server sent nothing, and has not shown that it went on sampling."
 	MessageMissed   Cause = "A notification from the turbine's OPC UA server was missed, and the server could not publish it again."
