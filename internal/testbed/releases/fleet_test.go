@@ -178,7 +178,7 @@ func (m *machine) stop() {
 		m.test.Errorf("%s ended by itself: %v", m.name, err)
 	default:
 		_ = m.process.Process.Signal(syscall.SIGTERM) // It may be ending.
-		if err := <-m.ended; err != nil { // One that has only just started ends by the signal.
+		if err := <-m.ended; err != nil {             // One that has only just started ends by the signal.
 			m.test.Logf("%s stopped: %v", m.name, err)
 		}
 	}
