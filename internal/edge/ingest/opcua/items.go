@@ -219,7 +219,7 @@ func (sub *subscription) warnings() (list []string) {
 	add("The server queues fewer samples than was asked, so a short stall loses some", short)
 	add("These count as bad readings", unusable)
 	add("These are better with yes under 'on change': a change has come so late that samples of the old value were taken back", overtaken)
-	add("The server took over 0.5 s to read these, so for now each counts as steady until it publishes a change", unasked)
+	add("The server took over 0.6 s to read these, so for now each counts as steady until it publishes a change", unasked)
 	if refused != nil && sub.user.withheld != nil {
 		list = append(list, "The edge is anonymous there, since "+sub.user.withheld.Error()+".")
 	}

@@ -24,7 +24,7 @@ const (
 	clockHandle = math.MaxInt32 // node-opcua takes the highest for none.
 	// Notifications wait for a Read, which may wait for a device behind the server. So one is given up after readPatience.
 	// For unaskedFor from then on, the server's word is that it has published no change.
-	readPatience, unaskedFor = 500 * time.Millisecond, 5 * time.Minute
+	readPatience, unaskedFor = 600 * time.Millisecond, 5 * time.Minute
 )
 
 // learn takes an item's next reading, and when that was published. It dates a value that is back from a failure with the time of its last change.
