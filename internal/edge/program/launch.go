@@ -140,7 +140,7 @@ func (l Launcher) supervise(ctx context.Context, s *Store) error {
 	var words lastWords
 	cmd := exec.CommandContext(ctx, s.programPath(m), l.Args...)
 	cmd.Args[0], cmd.Env = os.Args[0], append(os.Environ(), launchVariable+"="+string(must.Get(json.Marshal(launch{l.Self, s.running}))))
-	cmd.Stdin, cmd.Stdout, cmd.Stderr = os.Stdin, os.Stdout, io.MultiWriter(&words, l.Stderr)
+	cmd.Stdin, cmd.Stdout, cmd.Stderr = os.Stdin, os.Stdout, io.MultiWriter(&words, unfailing{l.Stderr})
 	cmd.Cancel, cmd.WaitDelay, cmd.SysProcAttr = func() error { return cmd.Process.Signal(syscall.SIGTERM) }, stopsWithin, endWithParent()
 	runtime.LockOSThread() // The child ends with the thread that has started it.
 	defer runtime.UnlockOSThread()
@@ -190,6 +190,14 @@ func (l Launcher) blame(p Program, cause error, crashes int) (hasGoneBack bool, 
 	}
 	s.choice.Refuse(p, fmt.Sprintf("it kept stopping after its trial. The last time, %v", cause))
 	return true, nil
+}
+
+// unfailing drops what can't be written. An error would close the child's pipe, which kills it at its next line.
+type unfailing struct{ io.Writer }
+
+func (w unfailing) Write(p []byte) (int, error) {
+	_, _ = w.Writer.Write(p)
+	return len(p), nil
 }
 
 // lastWords picks from a child's log the line that says why it has ended.
