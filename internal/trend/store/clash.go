@@ -36,10 +36,11 @@ func (s *Store) choose(cell trend.Cell, later, earlier trend.Encoded) trend.Enco
 	return must.Get(trend.Split(nil, counts.Append(nil)))[0]
 }
 
-// takeFuller gives a row another's measured values, where those are of more samples. It reports whether any are.
+// takeFuller gives a row another's measured values, where those are of more samples, and its imported ones, where the row has none.
+// It reports whether it took any.
 func takeFuller(row, other *trend.Row) (hasChanged bool) {
 	for sensor, stat := range other.Stats {
-		if own := row.Stat(sensor); !stat.Imported && stat.Count > 0 && (own.Imported || stat.Count > own.Count) {
+		if own := row.Stat(sensor); stat.Count > 0 && (own.Count == 0 || !stat.Imported && (own.Imported || stat.Count > own.Count)) {
 			for len(row.Stats) <= sensor {
 				row.Stats = append(row.Stats, trend.Stat{})
 			}
