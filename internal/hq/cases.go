@@ -53,14 +53,16 @@ func (h *HQ) ChangeCase(ctx context.Context, id string, change func(*model.Case)
 			return err
 		}
 		var had []model.CaseFile
+		var wasHeld bool
 		if before.Value != nil {
-			had = slices.Clone(before.Value.Files)
+			had, wasHeld = slices.Clone(before.Value.Files), before.Value.Hold
 		}
 		after, err := change(before.Value)
 		if err != nil {
 			return err
 		}
 		isHeld = after != nil && after.Hold
+		b.Vital = wasHeld && !isHeld // Nothing of it can be deleted before.
 		return h.putCase(b, before, had, after)
 	})
 	if err != nil || !isHeld || h.Policy().RetentionDays == 0 || len(h.archive.Members()) > 1 {
@@ -111,12 +113,14 @@ func (h *HQ) StoreFile(ctx context.Context, data []byte) (uint64, error) {
 	for i, part := range slices.Collect(slices.Chunk(data, index.BlobPart)) {
 		if err == nil {
 			err = h.write(ctx, &archive.Batch{
-				If:  []archive.Condition{{Key: upload.Key, Value: upload.Value}},
-				Set: []archive.Pair{{Key: index.Files.Key(number, uint64(i)), Value: part}},
+				If:   []archive.Condition{{Key: upload.Key, Value: upload.Value}},
+				Set:  []archive.Pair{{Key: index.Files.Key(number, uint64(i)), Value: part}},
+				Bulk: len(data) - i*index.BlobPart,
 			})
 		}
 	}
 	if errors.Is(err, archive.ErrFull) {
+		_ = h.write(ctx, &archive.Batch{Clear: []archive.Range{index.Files.Range(number)}, Delete: [][]byte{upload.Key}}) // Or else expireCases does it.
 		err = fmt.Errorf("%w: %w", model.ErrRefused, err)
 	}
 	return number, err

@@ -82,6 +82,7 @@ type Archive struct {
 	problems map[string]string
 	suspects map[packID]int // Counts the reasons for each.
 	pins     int            // Copies under way, which need every pack to stay.
+	cleared  []Range        // Of the index, whose room is yet to be given back.
 	missing  int64
 	repaired int64
 
@@ -194,7 +195,7 @@ func (a *Archive) Write(ctx context.Context, b *Batch) (uint64, error) {
 		}
 	}
 	deletes := len(b.Clear)+len(b.Delete)+len(b.Drop) > 0
-	if free, reserve := a.space(); len(b.Pieces) > 0 && free < reserve || !deletes && !b.Vital && a.Full() {
+	if free, reserve := a.space(); len(b.Pieces) > 0 && free < reserve || b.Bulk > 0 && reserve > 0 && free < reserve+2*int64(b.Bulk) || !deletes && !b.Vital && a.Full() {
 		return 0, ErrFull
 	}
 	if b.large() {

@@ -37,6 +37,8 @@ type Batch struct {
 	Editions []uint64 `cbor:"8,keyasint,omitempty"`
 	// Vital lets a small batch use the room that is kept for deleting.
 	Vital bool `cbor:"-"`
+	// Bulk is the bytes that are left of a file, with this part of it. It is refused unless they leave room for samples, even while the ledger's log has them too.
+	Bulk int `cbor:"-"`
 }
 
 // A batch is large if it takes a millisecond or so to store. With largeAtOnce of them

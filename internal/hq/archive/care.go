@@ -18,15 +18,16 @@ import (
 const (
 	// Each step of a scrub reads one pack and scrubKeys of the index: about 4 MB/s,
 	// or three days for a terabyte.
-	careEvery  = 4 * time.Second
-	scrubKeys  = 20_000
-	scrubRest  = time.Hour
-	mendAgain  = 20 * time.Second
-	moveBytes  = 1 << 20
-	moveRoom   = 4 << 20 // What moves leave free.
-	packsHurt  = "some samples have no good copy on this machine"
-	cannotTidy = "space cannot be given back"
-	indexStuck = "the index cannot be written to disk"
+	careEvery     = 4 * time.Second
+	scrubKeys     = 20_000
+	scrubRest     = time.Hour
+	mendAgain     = 20 * time.Second
+	moveBytes     = 1 << 20
+	moveRoom      = 4 << 20 // What moves leave free.
+	packsHurt     = "some samples have no good copy on this machine"
+	cannotTidy    = "space cannot be given back"
+	cannotReclaim = "the index cannot give space back"
+	indexStuck    = "the index cannot be written to disk"
 )
 
 // caretaker repairs, scrubs and tidies one machine's copy, on its own goroutine.
@@ -94,6 +95,7 @@ func (a *Archive) takeCare() {
 		c.keepBallast()
 		c.repair()
 		c.scrub()
+		c.reclaim()
 		if c.untidy {
 			c.tidy()
 		}

@@ -109,6 +109,9 @@ func (a *Archive) apply(index uint64, c *command, size int) error {
 	}
 	a.catchUpListener()
 	a.locked(func() { a.state = e.state })
+	if b := e.applied(c); b != nil {
+		a.noteCleared(b.Clear)
+	}
 	if e.freed {
 		a.rouse()
 	}

@@ -56,7 +56,7 @@ func (d *Desk) AddPackage(ctx context.Context, file []byte) (api.Package, error)
 	}
 	for number, part := range slices.Collect(slices.Chunk(p.Body, signed.PartSize)) { // Alerts are stored between them.
 		if err := d.Update(ctx, func(batch *archive.Batch) error {
-			batch.Set = []archive.Pair{{Key: partKey(m.Sum, number), Value: part}}
+			batch.Set, batch.Bulk = []archive.Pair{{Key: partKey(m.Sum, number), Value: part}}, len(p.Body)-number*signed.PartSize
 			return nil
 		}); err != nil {
 			return api.Package{}, err
