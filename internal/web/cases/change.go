@@ -219,12 +219,14 @@ func (s *Server) Change(c *serve.Call) (any, error) {
 	case e.words == nil:
 		return nil, serve.BadRequest("say what to change")
 	}
-	for _, id := range e.Remove {
+	for _, id := range slices.Compact(slices.Sorted(slices.Values(e.Remove))) {
 		found, err := s.named(c, []string{id})
 		if err != nil && !slices.ContainsFunc(k.Added, func(own model.CaseAlert) bool { return own.ID.String() == id }) { // Retention may have deleted it.
 			return nil, err
 		}
-		e.remove = append(e.remove, found...)
+		if e.remove = append(e.remove, found...); len(e.remove) > api.MaxCaseAlerts {
+			return nil, tooManyAlerts()
+		}
 	}
 	if k, err = s.update(c, e.apply); err != nil {
 		return nil, err
