@@ -28,7 +28,11 @@ func settingsCommand() *cobra.Command {
 		cmd.Flags().StringVar(&edge, "edge", "", "only for the edge with this `name`")
 	}
 	apply := settingsChange("apply FILE", "Replace a farm's settings by a file's, or standard input's for -", cobra.ExactArgs(1), func(s *Session, _ api.FarmSettings) (string, error) {
-		return s.readText(s.Args[0])
+		text, err := s.readText(s.Args[0])
+		if err == nil && strings.TrimSpace(text) == "" { // As a command that has failed leaves it.
+			err = errors.New(`the file is empty, so nothing was changed. To leave all settings to the edges' own files, use "windsnap settings revert 0"`)
+		}
+		return text, err
 	})
 	revert := settingsChange("revert VERSION", "Put an earlier version in force again", cobra.ExactArgs(1), func(s *Session, now api.FarmSettings) (string, error) {
 		return settingsText(now, s.Args[0])

@@ -41,6 +41,8 @@ func TestSettingsAtTheCommandLine(t *testing.T) {
 	sh.run("settings,apply,--farm,1,"+file, "error: receiver 1: ")
 	must.Do(os.WriteFile(file, []byte("\ufeff[[receivers]]\r\nurl = 'http://127.0.0.1:1/SECRET'\r\n"), 0o600))
 	sh.run("settings,apply,--farm,1,"+file, "version 4")
+	must.Do(os.WriteFile(file, []byte("\ufeff\r\n"), 0o600))
+	sh.run("settings,apply,--farm,1,"+file, "error: the file is empty")
 	sh.run("settings,revert,--farm,1,0", "version 5")
 	sh.run("settings,revert,--farm,1,4", "version 6")
 	sh.run("settings,set,--farm,1,influx=:8086", "version 7")
