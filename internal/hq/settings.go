@@ -7,8 +7,6 @@ import (
 	"slices"
 	"time"
 
-	"github.com/windsnap/windsnap/internal/base/chans"
-	"github.com/windsnap/windsnap/internal/base/settings"
 	"github.com/windsnap/windsnap/internal/hq/archive"
 	"github.com/windsnap/windsnap/internal/hq/index"
 	"github.com/windsnap/windsnap/internal/net/satlink"
@@ -19,7 +17,6 @@ import (
 
 // A session keeps the version in force in its farm's ledger, and edges move to that by themselves (edge/settings.go).
 // Their health shows how that goes: a version is proven once they all have it, and undone if one fails with it before.
-// A farm that has a later version than headquarters, as after a restore, gives that back.
 
 // longDown is when a version is no longer kept waiting for an edge. One that restarts is down too.
 const longDown = 10 * sample.Minute
@@ -75,32 +72,31 @@ func (h *HQ) AddSettings(ctx context.Context, farm int, change model.SettingsCha
 	if err := h.needRelease6(ctx, v, "keeping a farm's settings here", []int{farm}); err != nil {
 		return err
 	}
-	change.At = sample.Now()
-	return h.appendSettings(ctx, farm, func(latest model.SettingsChange) (*model.SettingsChange, error) {
-		if change.Version != latest.Version+1 {
+	return h.appendSettings(ctx, farm, func(history []model.SettingsChange) ([]model.SettingsChange, error) {
+		if change.Version != len(history)+1 {
 			return nil, model.ErrConflict
 		}
-		change.At = max(change.At, latest.At+1)
-		return &change, nil
+		change.At = sample.Now()
+		for _, earlier := range history {
+			change.At = max(change.At, earlier.At+1)
+		}
+		return []model.SettingsChange{change}, nil
 	})
 }
 
-// appendSettings stores what next makes of the latest version, unless that is nil. Versions have no gaps, so that two can't both follow one.
-func (h *HQ) appendSettings(ctx context.Context, farm int, next func(latest model.SettingsChange) (*model.SettingsChange, error)) error {
+// appendSettings stores the versions that next makes of the history. Versions have no gaps, so that two can't both follow one.
+func (h *HQ) appendSettings(ctx context.Context, farm int, next func(history []model.SettingsChange) ([]model.SettingsChange, error)) error {
 	return h.update(ctx, func(b *archive.Batch) error {
-		var latest model.SettingsChange
-		record, _, err := h.lastSettings(farm)
+		history, err := h.SettingsHistory(farm)
 		if err != nil {
 			return err
-		} else if record.Value != nil {
-			latest = *record.Value
 		}
-		change, err := next(latest)
-		if change != nil {
-			change.Version = latest.Version + 1
+		changes, err := next(history)
+		for i, change := range changes {
+			change.Version = len(history) + 1 + i
 			key := index.Settings.Key(uint64(farm), uint64(change.Version))
 			b.If = append(b.If, archive.Condition{Key: key, Absent: true})
-			index.Set(b, key, change)
+			index.Set(b, key, &change)
 		}
 		return err
 	})
@@ -124,7 +120,9 @@ func (s *session) supplySettings(now sample.Time) error {
 	if err != nil {
 		return err
 	}
-	if at := health.Settings.At; at > noSettings.At && (latest.Value == nil || at > latest.Value.At) {
+	if isKnown, err := s.hq.knowsSettings(s.farm, health.Settings.At); err != nil {
+		return err
+	} else if !isKnown {
 		if !supply.isAsked {
 			supply.isAsked = true
 			s.work.Go(s.regainSettings)
@@ -204,32 +202,4 @@ func (s *session) storeJudged(old settingsRecord, judged model.SettingsChange, h
 		s.log.Warn("a farm has undone a change of its settings", "farm", s.farm, "version", judged.Version, "why", judged.Undone)
 	}
 	return err
-}
-
-// regainSettings stores the farm's version as the next, if that is still later than any here.
-func (s *session) regainSettings() {
-	for {
-		answer, err := s.hq.ask(s.ctx, s.farm, records.Ask{Settings: true})
-		if err == nil && answer.Settings != nil {
-			err = s.hq.appendSettings(s.ctx, s.farm, func(latest model.SettingsChange) (*model.SettingsChange, error) {
-				given := *answer.Settings
-				if given.At <= latest.At {
-					return nil, nil
-				} else if given.At > sample.Now()+sample.Hour {
-					return nil, errors.New("they are dated in the future")
-				}
-				if _, err := settings.ParseFarm(given.Text); err != nil {
-					return nil, err
-				}
-				note := fmt.Sprintf("Headquarters had lost this, which was version %d, and the farm has given it back.", given.Version)
-				return &model.SettingsChange{FarmSettings: given, By: fmt.Sprint("farm ", s.farm), Note: note}, nil
-			})
-		}
-		if err == nil || s.ctx.Err() != nil {
-			return
-		}
-		if s.log.Warn("could not take back a farm's settings", "farm", s.farm, "error", err); !chans.Sleep(s.ctx, regainPause) {
-			return
-		}
-	}
 }

@@ -170,6 +170,29 @@ func (f Farm) Over(file Edge, except []string) (Edge, error) {
 	return e, e.validateFarmKeys()
 }
 
+// Misfit names the keys of a farm's settings that an edge's file can't take.
+type Misfit struct {
+	Keys []string
+	Why  error
+}
+
+// Fit is Over, but also leaves out as few keys as it must to fit a valid file. Only LinkKeys can clash, since only those depend on others.
+func (f Farm) Fit(file Edge, except []string) (Edge, *Misfit) {
+	e, why := f.Over(file, except)
+	if why == nil {
+		return e, nil
+	}
+	keys := slices.DeleteFunc(f.Keys(file.Name), func(key string) bool { return !slices.Contains(LinkKeys, key) || slices.Contains(except, key) })
+	e, _ = f.Over(file, slices.Concat(except, keys))
+	for i := 0; i < len(keys); i++ {
+		fewer := slices.Delete(slices.Clone(keys), i, i+1)
+		if more, err := f.Over(file, slices.Concat(except, fewer)); err == nil {
+			e, keys, i = more, fewer, -1 // One that didn't fit may do so beside this.
+		}
+	}
+	return e, &Misfit{keys, why}
+}
+
 var edgeFields = reflect.VisibleFields(reflect.TypeFor[Edge]())
 
 func (e *Edge) field(key string) reflect.Value {
@@ -202,6 +225,31 @@ func (f Farm) Changes(old Farm) []string {
 	return slices.DeleteFunc(slices.Clone(FarmKeys), func(key string) bool {
 		return !slices.ContainsFunc(edges, func(edge string) bool { return !reflect.DeepEqual(f.values(edge)[key], old.values(edge)[key]) })
 	})
+}
+
+// WithChanges returns the settings with each key set or taken out as it was between two others.
+func (f Farm) WithChanges(from, to Farm) Farm {
+	apply := func(own, from, to table) table {
+		out := maps.Collect(maps.All(own))
+		for _, key := range FarmKeys {
+			if reflect.DeepEqual(from[key], to[key]) {
+				continue
+			} else if out[key] = to[key]; to[key] == nil {
+				delete(out, key)
+			}
+		}
+		return out
+	}
+	tree, edges := apply(f.tree, from.tree, to.tree), table{}
+	for _, edge := range slices.Concat(f.Edges(), to.Edges()) {
+		if own := apply(f.section(edge), from.section(edge), to.section(edge)); len(own) > 0 {
+			edges[edge] = own
+		}
+	}
+	if tree[edgesKey] = edges; len(edges) == 0 {
+		delete(tree, edgesKey)
+	}
+	return Farm{tree}
 }
 
 // With returns the settings with one key set for an edge, or for all if that is empty. The value is TOML, or else plain text. Nil takes the key out.
