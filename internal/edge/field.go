@@ -33,7 +33,7 @@ func (e *Edge) startField(ctx context.Context) error {
 		listen        func(network, addr string) (net.Listener, error)
 		serve         func(context.Context, net.Listener, *tls.Config, *field.Inputs)
 	}{{"influx", set.Influx, net.Listen, influx.Serve}, {"mqtt", set.MQTT, mqtt.Listen, mqtt.Serve}} {
-		if server.addr == "" {
+		if server.addr == "" || e.opts.Creds == nil { // Without those, the caller serves Inputs on its own network.
 			continue
 		}
 		l, err := server.listen("tcp", server.addr)

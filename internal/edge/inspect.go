@@ -15,6 +15,7 @@ import (
 	"github.com/windsnap/windsnap/internal/edge/flow"
 	"github.com/windsnap/windsnap/internal/edge/presence"
 	"github.com/windsnap/windsnap/internal/edge/route"
+	"github.com/windsnap/windsnap/internal/edge/source"
 	"github.com/windsnap/windsnap/internal/edge/state"
 	"github.com/windsnap/windsnap/internal/edge/uplink"
 	"github.com/windsnap/windsnap/internal/net/enrol"
@@ -25,7 +26,13 @@ import (
 )
 
 // inspectionAsk is Brief from an edge that reads an inspection's Watched.
-type inspectionAsk struct{ Brief bool }
+type inspectionAsk struct {
+	Brief bool
+	// HeardIn asks only for what has been heard in that time.
+	HeardIn *time.Duration `cbor:",omitempty"`
+}
+
+type heardLately struct{ Groups []source.Heard }
 
 // inspection is one edge's account of itself.
 type inspection struct {
@@ -35,7 +42,8 @@ type inspection struct {
 	Heard   map[int]bool // By turbine, as source.Stages.Turbines gives it.
 	Link    *uplink.Link // From the leader, or any edge that has none.
 	// Alike has the settings that a farm's edges should agree on, in words.
-	Alike map[string]string `cbor:",omitempty"`
+	Alike   map[string]string `cbor:",omitempty"`
+	HeardIn *heardLately      `cbor:",omitempty"`
 }
 
 var problemWords = map[records.Reason]string{
@@ -51,6 +59,9 @@ const noEdgeRunsIt = "no edge machine in reach is running the rule"
 const smallDisk = "Its disk is too small for an hour of samples: they take about %s, and there is room for %s. Free some space, fit a larger disk or add an edge."
 
 func (e *Edge) answerInspect(_ context.Context, ask inspectionAsk) (inspection, error) {
+	if ask.HeardIn != nil {
+		return inspection{HeardIn: &heardLately{e.sources.HeardIn(*ask.HeardIn)}}, nil
+	}
 	rules, watched := e.runner.Coverage(ask.Brief)
 	usage, set := e.log.Usage(), e.opts.Settings
 	out := inspection{Rules: append(e.trends.Coverage(), rules...), Watched: watched, Heard: e.sources.Turbines(), Health: records.EdgeHealth{

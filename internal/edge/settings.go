@@ -9,10 +9,10 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
-	"github.com/windsnap/windsnap/api"
 	"github.com/windsnap/windsnap/internal/base/chans"
 	"github.com/windsnap/windsnap/internal/base/datadir"
 	"github.com/windsnap/windsnap/internal/base/settings"
+	"github.com/windsnap/windsnap/internal/edge/source"
 	"github.com/windsnap/windsnap/internal/edge/state"
 	"github.com/windsnap/windsnap/internal/edge/trial"
 	"github.com/windsnap/windsnap/internal/sample"
@@ -25,12 +25,10 @@ import (
 
 const (
 	forSettings = "settings"
-	// settingsTrial is how long headquarters has to answer an edge with new settings, and gateways to find it.
+	// settingsTrial is how long headquarters has to answer an edge with new settings.
 	settingsTrial = 90 * time.Second
 	// scoutPatience is enough to try every address of headquarters.
 	scoutPatience = 20 * time.Second
-	// silenceShows is how long it takes until a farm misses the gateways that it has lost.
-	silenceShows = 20 * time.Second
 )
 
 // takenSettings is a version as one edge has taken it.
@@ -39,10 +37,10 @@ type takenSettings struct {
 	// File has a digest of each of its keys in the edge's own file at that time. A key that is edited there later counts
 	// again, so that somebody at the farm can always mend an edge.
 	File map[string]string `json:",omitempty"`
-	// These say what its trial must show. Hearing and Silent are the farm's before it.
-	MustReachHQ bool  `json:",omitempty"`
-	Hearing     int   `json:",omitempty"`
-	Silent      []int `json:",omitempty"`
+	// These say what its trial must show.
+	MustReachHQ bool           `json:",omitempty"`
+	MustHear    []source.Heard `json:",omitempty"`
+	closesPort  bool
 }
 
 // farmSettings is what one life of an edge runs by.
@@ -59,11 +57,11 @@ func loadFarmSettings(opts Options) *farmSettings {
 	}
 	s := &farmSettings{file: file, own: opts.Settings}
 	taken, isOnTrial := file.Start()
-	if s.effective, err = s.over(&taken); err != nil && isOnTrial {
+	if s.effective, _, err = s.over(&taken); err != nil && isOnTrial {
 		file.Fail(err.Error())
 		return loadFarmSettings(opts)
 	} else if err != nil {
-		opts.Log.Warn("the farm's settings no longer fit this edge's file, so it starts by that alone", "error", err)
+		opts.Log.Warn("the farm's settings can't be read, so this edge starts by its own file", "error", err)
 		s.effective = s.own
 		_ = file.Keep(takenSettings{}) // If that fails, so does the next start's try.
 	}
@@ -75,21 +73,22 @@ func loadFarmSettings(opts Options) *farmSettings {
 func SettingsInForce(fs vfs.FS, own settings.Edge) settings.Edge {
 	file, _ := trial.Open[takenSettings](fs, fs.PathJoin(own.Data, datadir.Settings))
 	has := file.State()
-	if set, err := (&farmSettings{own: own}).over(cmp.Or(has.Trying, &has.Kept)); err == nil {
+	if set, _, err := (&farmSettings{own: own}).over(cmp.Or(has.Trying, &has.Kept)); err == nil {
 		return set
 	}
 	return own
 }
 
-func (s *farmSettings) over(taken *takenSettings) (settings.Edge, error) {
+func (s *farmSettings) over(taken *takenSettings) (settings.Edge, *settings.Misfit, error) {
 	if taken.Text == "" {
-		return s.own, nil
+		return s.own, nil, nil
 	}
 	farm, err := settings.ParseFarm(taken.Text)
 	if err != nil {
-		return s.own, err
+		return s.own, nil, err
 	}
-	return farm.Over(s.own, s.editedSince(taken))
+	set, misfit := farm.Fit(s.own, s.editedSince(taken))
+	return set, misfit, nil
 }
 
 func (s *farmSettings) editedSince(taken *takenSettings) []string {
@@ -109,7 +108,10 @@ func (s *farmSettings) take(version records.FarmSettings) (takenSettings, settin
 	for _, key := range farm.Keys(s.own.Name) {
 		taken.File[key] = s.own.Digest(key)
 	}
-	next, err := s.over(&taken)
+	next, misfit, err := s.over(&taken)
+	if misfit != nil && !version.Proven { // The admin can still mend it. One that the farm runs by is better had in part.
+		err = misfit.Why
+	}
 	return taken, next, err
 }
 
@@ -160,9 +162,8 @@ func (e *Edge) nextSettings(ctx context.Context) (_ takenSettings, isDue bool) {
 	if !wanted.Proven && slices.ContainsFunc(farm.Health.Edges, hasFailed) {
 		return taken, false
 	}
-	movesPort := func(was, is string) bool { return was != "" && was != is }
-	if movesPort(s.effective.MQTT, next.MQTT) || movesPort(s.effective.Influx, next.Influx) {
-		taken.Hearing, taken.Silent = uplinkFarm{Edge: e}.Hearing(), farm.Health.Silent
+	if taken.closesPort = closesPort(&s.effective, &next); taken.closesPort && !e.addHeard(ctx, heardGroups{}, time.Now()) {
+		return taken, false
 	}
 	taken.MustReachHQ = next.Differs(&s.effective, settings.LinkKeys...)
 	return taken, farm.LinkUp || !taken.MustReachHQ // With the link down, a trial would show nothing.
@@ -170,6 +171,9 @@ func (e *Edge) nextSettings(ctx context.Context) (_ takenSettings, isDue bool) {
 
 // prepareTrial reports whether the next start will try some settings.
 func (e *Edge) prepareTrial(ctx context.Context, next takenSettings) bool {
+	if next.closesPort && (!e.noteWhatIsHeard(ctx, &next) || !e.takeRestartTurn(ctx, forSettings)) {
+		return false
+	}
 	if next.MustReachHQ { // An edge that has no route of its own is no worse off afterwards.
 		try, cancel := context.WithTimeout(ctx, scoutPatience)
 		defer cancel()
@@ -210,21 +214,8 @@ func (e *Edge) judgeSettings(ctx context.Context, trying *takenSettings) error {
 			return fmt.Errorf("headquarters did not answer it for %.0f s (%w)", settingsTrial.Seconds(), err)
 		}
 	}
-	if !e.awaitWell(ctx) || trying.Hearing == 0 || !chans.Sleep(ctx, silenceShows) {
+	if !e.awaitWell(ctx) {
 		return nil
 	}
-	for began := time.Now(); ; {
-		lacks := trying.Hearing - uplinkFarm{Edge: e}.Hearing()
-		silent := slices.DeleteFunc(e.survey(ctx).Health.Silent, func(turbine int) bool { return slices.Contains(trying.Silent, turbine) })
-		if lacks <= 0 && len(silent) == 0 {
-			return nil
-		}
-		if time.Since(began) > settingsTrial-silenceShows || !chans.Sleep(ctx, turnEvery) {
-			lost := api.Count(len(silent), "turbine")
-			if len(silent) == 0 {
-				lost = api.Count(lacks, "sensor")
-			}
-			return fmt.Errorf("the farm no longer heard %s, whose gateways may need the old port", lost)
-		}
-	}
+	return e.hearAgain(ctx, trying.MustHear)
 }

@@ -43,6 +43,9 @@ func (e *Edge) reportSettings(out *inspection) {
 	if edited := s.editedSince(runs); len(edited) > 0 {
 		problem("Its own file has changed %s since version %d of the farm's settings, and counts until the next version. Make that change at headquarters too.", strings.Join(edited, " and "), runs.Version)
 	}
+	if _, misfit, _ := s.over(runs); misfit != nil {
+		problem("It takes %s from its own file, which version %d of the farm's settings doesn't fit: %v. Change one of the two.", strings.Join(misfit.Keys, " and "), runs.Version, misfit.Why)
+	}
 	out.Alike = alike(&s.effective)
 	if farm, err := settings.ParseFarm(runs.Text); err == nil {
 		for _, key := range farm.OwnKeys(e.name) { // It is meant to differ.

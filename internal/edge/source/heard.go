@@ -1,0 +1,52 @@
+package source
+
+import (
+	"slices"
+	"time"
+
+	"github.com/windsnap/windsnap/internal/sample"
+)
+
+// longestPause bounds how long a gateway's habits are waited for, since an outage passes for a pause at first.
+const longestPause = 5 * time.Minute
+
+// Heard says how many of a group's sensors have come from a gateway in some time.
+type Heard struct {
+	Group   sample.Group
+	Sensors int
+	// Of is how many the catalogue has. A report-on-change group counts as one, and as heard only while signs of life keep coming, since a change may never come again.
+	Of int
+	// Within is how long it may take for all that are sending to come once.
+	Within time.Duration
+}
+
+// HeardIn lists the groups whose source stages are on this edge, with what has come of each in the last while.
+// Unlike Hearing, it takes nothing on trust.
+func (s *Stages) HeardIn(last time.Duration) (all []Heard) {
+	since := time.Now().Add(-last)
+	for l := range s.each {
+		for _, c := range l.all {
+			if c.isInCatalog() {
+				all = append(all, c.heardSince(since))
+			}
+		}
+	}
+	return all
+}
+
+func (c *channel) heardSince(since time.Time) Heard {
+	heard, pause := Heard{Group: c.group, Of: 1}, slices.Max(c.hearing.pauses[:])
+	if c.shape.OnChange {
+		if isSteady := c.hearing.pauses[roundsKept-1] > 0 && pause < shortestSilence; isSteady && c.hearing.last.After(since) {
+			heard.Sensors = 1
+		}
+		return heard
+	}
+	heard.Of, heard.Within = c.shape.Present().Sensors, max(min(2*pause, longestPause), time.Duration(missedSamples*c.shape.Period))
+	for _, sensor := range c.roll.sensors {
+		if sensor.last.After(since) {
+			heard.Sensors++
+		}
+	}
+	return heard
+}
