@@ -34,5 +34,4 @@ So this run doesn't show that no picture is later than in a failover, and its no
 
 ## Left
 
-- An edge that judges nothing keeps its turbines for all of its five minutes.
 - No code asks `Store.Formats` yet, since 0.6.0 is installed at the site. [A test](upgrading-a-fleet.md#formats-that-wait) now notices a later release that forgets to.

@@ -20,7 +20,8 @@ const forProgram = "program"
 // updaterEdge is the edge as an updater.Edge.
 type updaterEdge struct {
 	*Edge
-	ask *mesh.Method[updater.Request, updater.Reply]
+	ask   *mesh.Method[updater.Request, updater.Reply]
+	still *standstill
 }
 
 // newUpdater returns nil for an edge that no launcher has started.
@@ -29,7 +30,7 @@ func (e *Edge) newUpdater() (u *updater.Updater) {
 		return nil
 	}
 	ask := mesh.NewMethod(e.mesh, mesh.Upgrade, func(ctx context.Context, r updater.Request) (updater.Reply, error) { return u.Answer(ctx, r) })
-	u = updater.New(updater.Options{Self: e.name, Keys: e.opts.Settings.UpgradeKeys, Store: e.opts.Programs, Edge: updaterEdge{e, ask}, Log: e.opts.Log})
+	u = updater.New(updater.Options{Self: e.name, Keys: e.opts.Settings.UpgradeKeys, Store: e.opts.Programs, Edge: updaterEdge{e, ask, &standstill{}}, Log: e.opts.Log})
 	return u
 }
 
@@ -87,6 +88,15 @@ func (e updaterEdge) Trouble() (err error) {
 func (e updaterEdge) HasJudged(t sample.Time) (has bool) {
 	e.Read(func(s *state.State) { has = s.Started == 0 || s.HasJudged(e.name, t) })
 	return has
+}
+
+func (e updaterEdge) StandsStill() (does bool) {
+	if !e.isWell() { // The ledger may be what stands still.
+		*e.still = standstill{}
+		return false
+	}
+	e.Read(func(s *state.State) { does = e.still.look(s, e.name) })
+	return does
 }
 
 func hasLane(s *state.State, edge string) bool {

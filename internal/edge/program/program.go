@@ -20,6 +20,7 @@
 package program
 
 import (
+	"errors"
 	"fmt"
 	"runtime"
 	"sync/atomic"
@@ -53,6 +54,8 @@ type Program struct {
 	// Order has brought it, and asked for a Trial of that length.
 	Order sample.Time `json:"order,omitempty"`
 	Trial sample.Time `json:"trial,omitempty"`
+	// Left is the order whose program has last gone back to this one.
+	Left sample.Time `json:"left,omitempty"`
 	// Unwatched is how many of the rules' turbines went unjudged just before.
 	Unwatched int `json:"unwatched,omitempty"`
 	// Outages counts its trials in which only headquarters' answer was missing. IsExcused says that it may have another.
@@ -149,6 +152,16 @@ func (s *Store) switchUnless(err error) error {
 	return err
 }
 
+// MayTry says why an order's package is not to be tried, or returns nil.
+func (s *Store) MayTry(m signed.Manifest, order sample.Time) error {
+	if signed.Compare(s.installed.Release, m.Release) >= 0 { // Begin would drop it, as any launcher does.
+		return fmt.Errorf("release %s is no later than %s, which is installed at the site: give it a higher number before any plus", m.Release, s.installed.Release)
+	} else if p, _ := s.Running(); p.Left == order { // Headquarters may have been put back from a disk image.
+		return errors.New("it has gone back from that since it was ordered: start the upgrade again, if it is wanted")
+	}
+	return nil
+}
+
 // Try has the next start run a program that has been unpacked.
 func (s *Store) Try(p Program) error {
 	before, _ := s.Running()
@@ -182,7 +195,9 @@ func (s *Store) GoBack() error {
 	if p.Before == nil {
 		return fmt.Errorf("release %s is final", s.Release(p))
 	}
-	return s.switchUnless(s.choice.Keep(*p.Before))
+	before := *p.Before
+	before.Left = p.Order
+	return s.switchUnless(s.choice.Keep(before))
 }
 
 // MakeFinal raises the formats to the running program's, and gives up the way back.

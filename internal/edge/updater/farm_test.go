@@ -60,6 +60,8 @@ type farm struct {
 	isBroken func(edge string) bool
 	// isStuck says that the tasks of release 0.7.0 stay where they were at its start.
 	isStuck bool
+	// standsStill says that its edge has noticed so.
+	standsStill bool
 	// isDeaf says that release 0.7.0 can't hold the farm's connection.
 	isDeaf bool
 	// garbles, if set, draws a garbled copy to go before each request and each message from headquarters.
@@ -216,6 +218,11 @@ func (e *edge) Unwatched(context.Context) (unwatched, all int) { return 0, 100 }
 func (e *edge) HasJudged(t sample.Time) (has bool) {
 	e.locked(func() { has = !e.isStuck && t <= sample.Now()-2*sample.Second })
 	return has
+}
+
+func (e *edge) StandsStill() (does bool) {
+	e.locked(func() { does = e.standsStill })
+	return does
 }
 
 func (e *edge) Trouble() (err error) {

@@ -30,6 +30,10 @@ func (u *Updater) standTrial(ctx context.Context, p program.Program) {
 		if hasHadOrder = hasHadOrder || brief.Order != nil; u.mustLeave(brief) && u.Store.GoBack() == nil {
 			return
 		}
+		if u.Edge.StandsStill() { // Its turbines can't wait for the trial's end.
+			u.failTrial("it failed its health check: its rules stood still", false)
+			return
+		}
 		if len(answered) > 0 {
 			unanswered = <-answered
 		}
@@ -55,6 +59,10 @@ func (u *Updater) standTrial(ctx context.Context, p program.Program) {
 	if isOutage {
 		why = "it could not reach headquarters"
 	}
+	u.failTrial(why, isOutage)
+}
+
+func (u *Updater) failTrial(why string, isOutage bool) {
 	u.Log.Error("going back to the release before", "why", why)
 	u.Store.Fail(why, isOutage)
 }

@@ -55,6 +55,8 @@ type Edge interface {
 	Trouble() error
 	// HasJudged reports whether all of this edge's tasks have judged up to some time.
 	HasJudged(t sample.Time) bool
+	// StandsStill reports whether most of them have not moved for long. A trial calls it at each step.
+	StandsStill() bool
 	// AwaitHQ returns nil once headquarters has answered this very edge.
 	AwaitHQ(ctx context.Context) error
 }
@@ -238,6 +240,8 @@ func (u *Updater) follow(order *records.UpgradeOrder, self records.EdgeProgram) 
 		m, err := self.Choose(order.Heads)
 		if err == nil && m.Release != order.Release {
 			err = fmt.Errorf("the package is of release %s", m.Release)
+		} else if err == nil && self.Release != order.Release {
+			err = u.Store.MayTry(m, order.ID)
 		}
 		if err == nil {
 			next.manifest, next.parts = m, u.Store.Parts(m)

@@ -92,15 +92,22 @@ func (f farm) kept() string {
 
 // failure says why an order can't be carried out, or is "".
 func (f farm) failure(order records.UpgradeOrder) string {
+	var refusal string // Those that follow an edge back refuse too.
 	for _, e := range f.Edges {
 		switch {
 		case e.Failure != "" && e.Failed == order.ID:
 			return fmt.Sprintf("%s went back from %s by itself: %s", e.Name, order.Release, e.Failure)
 		case e.Refusal != "" && e.For == order.ID:
-			return fmt.Sprintf("%s refused %s: %s", e.Name, order.Release, e.Refusal)
+			refusal = cmp.Or(refusal, fmt.Sprintf("%s refused %s: %s", e.Name, order.Release, e.Refusal))
 		}
 	}
-	return ""
+	return refusal
+}
+
+// hasStragglers reports whether a farm has gone back as ordered, and some edge runs an earlier release than the rest.
+func (f farm) hasStragglers(order records.UpgradeOrder) bool {
+	isGoing := func(e records.EdgeProgram) bool { return e.Away || e.OnTrial || e.Release == order.Release }
+	return order.Goal != "" && !order.Installs() && f.count(isGoing) == 0 && len(f.releases()) > 1
 }
 
 // progress returns one of the API's states, and more in words.

@@ -37,6 +37,9 @@ type Desk struct {
 	Log        *slog.Logger
 }
 
+// usualTrial is that of an order which nobody has given one.
+const usualTrial = sample.Minute
+
 // book is the one record that people and the leader change.
 type book struct {
 	Packages   []shelved // Oldest first.
@@ -177,21 +180,47 @@ func (u *upgrade) begun() []int { return slices.Concat(u.Stages[:u.Begun]...) }
 
 // Advance is the leader's step.
 func (d *Desk) Advance(ctx context.Context) error {
-	if b, _, err := d.read(); err != nil || !b.isRunning() {
+	if b, _, err := d.read(); err != nil || len(b.Orders) == 0 {
 		return err
 	}
-	var after upgrade
+	var stopped *upgrade
 	err := d.edit(ctx, func(b *book, farms fleet, _ *archive.Batch) error {
-		if after = (upgrade{}); !b.isRunning() || !b.advance(farms, sample.Now()) {
+		if stopped = nil; b.Latest == nil {
 			return errNoChange
 		}
-		after = *b.Latest
+		was, step := b.Latest.State, b.watch
+		if b.isRunning() {
+			step = b.advance
+		}
+		if !step(farms, sample.Now()) {
+			return errNoChange
+		} else if b.Latest.State == api.UpgradeStopped && was != api.UpgradeStopped {
+			stopped = b.Latest
+		}
 		return nil
 	})
-	if err == nil && after.State == api.UpgradeStopped {
-		d.Log.Warn("the upgrade has stopped", "release", after.Order.Release, "why", after.Why)
+	if err == nil && stopped != nil {
+		d.Log.Warn("the upgrade has stopped", "release", stopped.Order.Release, "why", stopped.Why)
 	}
 	return err
+}
+
+// watch is advance between upgrades. A farm may go back by itself until it is final, and one that has gone back may get a new edge.
+func (b *book) watch(farms fleet, now sample.Time) (changed bool) {
+	for _, id := range slices.Sorted(maps.Keys(b.Orders)) {
+		f, order := farms[id], b.Orders[id]
+		if why := f.failure(order); why != "" && order.Installs() && b.Latest.State == api.UpgradeDone {
+			b.stop(fmt.Sprintf("farm %d: %s", id, why))
+			changed = true
+		} else if heads := b.headsOf(f.newest()); heads != nil && f.hasStragglers(order) {
+			order = records.UpgradeOrder{ID: now, Goal: records.RunRelease, Release: f.newest(), Heads: heads, Trial: usualTrial}
+			if f.kept() == "" {
+				order.Goal = records.FinalRelease
+			}
+			b.Orders[id], changed = order, true
+		}
+	}
+	return changed
 }
 
 // advance reports whether it has changed anything.
@@ -282,7 +311,7 @@ func (d *Desk) MakeFinal(ctx context.Context, ids []int) ([]int, error) {
 		case order.Release == release && !order.Installs():
 			return errors.New("it is going back")
 		case order.Release != release: // It has gone back from a later one.
-			order = records.UpgradeOrder{ID: sample.Now(), Release: release, Heads: b.headsOf(release), Trial: 60 * sample.Second}
+			order = records.UpgradeOrder{ID: sample.Now(), Release: release, Heads: b.headsOf(release), Trial: usualTrial}
 		}
 		order.Goal = records.FinalRelease
 		b.Orders[id] = order

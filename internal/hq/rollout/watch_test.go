@@ -1,0 +1,52 @@
+package rollout
+
+import (
+	"strings"
+	"testing"
+
+	"github.com/windsnap/windsnap/api"
+	"github.com/windsnap/windsnap/internal/base/must"
+	"github.com/windsnap/windsnap/internal/base/signed"
+	"github.com/windsnap/windsnap/internal/snapshot/records"
+)
+
+func TestAFarmThatGoesBackAfterTheLastStageStopsTheUpgrade(t *testing.T) {
+	atHQ(t, func(h *hq) {
+		h.do(h.start("0.6.1", []int{1, 2}))
+		h.hear(1, "0.6.1", "")
+		h.hear(2, "0.6.1", "")
+		if news := must.Get(h.News()); news != "" {
+			t.Errorf("once it is done: %s", news)
+		}
+		h.hear(2, "0.6.0", "it kept stopping")
+		u, news := must.Get(h.Show()).Latest, must.Get(h.News())
+		if u.State != api.UpgradeStopped || !strings.Contains(u.Why, "farm 2: edge1 went back") || !strings.Contains(news, "has stopped") {
+			t.Errorf("%+v, and the news %q", u, news)
+		}
+		h.after(0, "run,run")
+	})
+}
+
+func TestANewEdgeCatchesUpWithAFarmThatHasGoneBack(t *testing.T) {
+	next := pack("0.6.2", "linux/amd64").Bytes()
+	atHQ(t, func(h *hq) {
+		must.Get(h.AddPackage(t.Context(), next))
+		h.do(h.start("0.6.2", []int{1}))
+		must.Get(h.Stop(t.Context(), "ann"))
+		hear := func(releases ...string) {
+			var report records.Programs
+			for _, release := range releases {
+				report.Edges = append(report.Edges, records.EdgeProgram{Machine: signed.Machine{Release: release}, Away: release == ""})
+			}
+			h.do(h.Note(t.Context(), 1, &report))
+		}
+		for _, releases := range [][]string{{"0.6.1", "0.6.1"}, {"0.6.2", "0.6.1", "0.6.0"}, {"", "0.6.1", "0.6.0"}} {
+			hear(releases...)
+			h.after(0, "undo")
+		}
+		hear("0.6.1", "0.6.1", "0.6.0")
+		if h.after(0, "final"); must.Get(h.Order(1)).Release != "0.6.1" {
+			t.Errorf("its order is %+v", must.Get(h.Order(1)))
+		}
+	})
+}
