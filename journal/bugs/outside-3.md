@@ -9,6 +9,8 @@
 **Fix.** A request that times out or is told "busy", much sooner after an answer than any that the device has taken, is sent again after a rest. Once that has helped twice, the link pauses after each answer.
 It starts with a pause that costs no polls, and doubles that as needed (`modbus/habits.go`). Once was not taken as enough: one lost request would have slowed a sound device for good.
 
+**What failed.** Where the pause holds across connections, two edges that poll at the same moments still passed each other's requests over, and two blocks got 70% of their samples. An edge that has such a pause now draws another moment in the slot whenever that happens.
+
 **Cost.** About 6 s at each connection of such a device. A mute register that is the second to be asked for holds up the others for 3 s more, once.
 
-**Tests.** `TestADeviceThatPassesOverRequestsByWhenTheyComeIsReadWhole`. `TestALostRequestSlowsNoDeviceDown` guards the other side.
+**Tests.** `TestADeviceThatPassesOverRequestsByWhenTheyComeIsReadWhole`. `TestTwoEdgesGetOutOfEachOthersWayOnADeviceThatPausesForBoth`. `TestALostRequestSlowsNoDeviceDown` guards the other side.

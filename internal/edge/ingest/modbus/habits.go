@@ -2,6 +2,7 @@ package modbus
 
 import (
 	"errors"
+	"math/rand/v2"
 	"time"
 
 	"github.com/simonvetter/modbus"
@@ -15,6 +16,8 @@ const (
 	leastPause, usualPause = 10 * time.Millisecond, 100 * time.Millisecond
 	// A request that fails after longestPause has not come too soon.
 	longestPause = 500 * time.Millisecond
+	// A request is tried in mostSidesteps other phases, up to latestPhase. The pauses take no more than half of a slot.
+	mostSidesteps, latestPhase = 2, 0.45
 )
 
 // wakings has how many timeouts each of a link's connections outlasts, in turn, until the device first answers.
@@ -27,6 +30,15 @@ type habits struct {
 	wakesAfter int
 	// pause is how long to wait after an answer.
 	pause time.Duration
+	// phase is the part of each slot, or of its first second, that goes by before the first request.
+	phase float64
+}
+
+// sidestep is for a device whose pause holds across its connections. Edges that poll it at the same moments keep getting in each other's way.
+func (h *habits) sidestep() { h.phase = rand.Float64() * latestPhase }
+
+func isPassedOver(err error) bool {
+	return errors.Is(err, modbus.ErrRequestTimedOut) || errors.Is(err, modbus.ErrServerDeviceBusy)
 }
 
 // pacing finds a device's pause.
@@ -51,7 +63,7 @@ func (p *pacing) mayBeHasty(err error, after time.Duration) bool {
 	if err == nil {
 		p.quickest = min(p.quickest, after)
 	}
-	return (errors.Is(err, modbus.ErrRequestTimedOut) || errors.Is(err, modbus.ErrServerDeviceBusy)) && max(after, leastPause/2) < p.quickest/2
+	return isPassedOver(err) && max(after, leastPause/2) < p.quickest/2
 }
 
 // slowDown takes such a request that has then been answered after a rest.

@@ -19,6 +19,9 @@ type moody struct {
 	saysBusy       bool          // Instead, to one that comes too soon.
 	mute           uint16        // Unless zero, a register that it never gives.
 	drops          atomic.Int32  // How many of its next requests for the register 100 are lost.
+	// isShared says that an answer on any connection counts, and answeredAt is the last.
+	isShared   bool
+	answeredAt atomic.Int64
 }
 
 type moodyConnection struct {
@@ -31,6 +34,10 @@ func (*moodyConnection) Close() error { return nil }
 
 func (c *moodyConnection) ReadRegisters(first, count uint16, _ modbus.RegType) ([]uint16, error) {
 	isHasty := time.Since(c.answered) < c.needs
+	if now := time.Now().UnixNano(); c.isShared {
+		last := c.answeredAt.Load()
+		isHasty = time.Duration(now-last) < c.needs || !c.answeredAt.CompareAndSwap(last, now)
+	}
 	if time.Sleep(time.Millisecond); isHasty && c.saysBusy {
 		return nil, modbus.ErrServerDeviceBusy
 	}
@@ -79,6 +86,23 @@ func TestADeviceThatPassesOverRequestsByWhenTheyComeIsReadWhole(t *testing.T) {
 					t.Errorf("%d of %d samples, and %+v", count, c.want, g)
 				}
 			})
+		})
+	}
+}
+
+func TestTwoEdgesGetOutOfEachOthersWayOnADeviceThatPausesForBoth(t *testing.T) {
+	for _, saysBusy := range []bool{false, true} {
+		synctest.Test(t, func(t *testing.T) {
+			d := &moody{needs: 30 * time.Millisecond, isShared: true, saysBusy: saysBusy}
+			first := d.connect(t, "1")
+			time.Sleep(time.Millisecond)
+			second := d.connect(t, "1")
+			time.Sleep(10*time.Minute - 5*time.Millisecond) // Their phases are drawn, until they fit.
+			for _, line := range []*directtest.Line{first, second} {
+				if count, g := samplesIn10s(line, 0); count != 40 || g.Lacks != nil {
+					t.Errorf("%d of 40 samples, and %+v", count, g)
+				}
+			}
 		})
 	}
 }

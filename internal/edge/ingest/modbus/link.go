@@ -68,21 +68,42 @@ func (l *link) close() {
 
 // read fails with a refusal, a break, or why there is no connection. It asks again if the request may only have come too soon.
 func (l *link) read(ctx context.Context, b *block) ([]uint16, error) {
-	after := time.Duration(math.MaxInt64)
-	if !l.answeredAt.IsZero() {
-		if rest := l.pause - time.Since(l.answeredAt); rest > 0 {
-			chans.Sleep(ctx, rest)
-		}
-		after = time.Since(l.answeredAt)
-	}
+	after := l.rest(ctx, b)
 	words, err := l.ask(ctx, b)
-	if l.pacing == nil || !l.pacing.mayBeHasty(err, after) || b.refusedSince != 0 || !chans.Sleep(ctx, longestPause-time.Since(l.answeredAt)) {
-		return words, err
-	}
-	if words, err = l.ask(ctx, b); err == nil {
-		l.pacing.slowDown(&l.habits, after)
+	isWorthIt := b.refusedSince == 0 || errors.Is(err, modbus.ErrServerDeviceBusy) // Else it means another long wait.
+	switch {
+	case l.pacing == nil:
+	case l.pacing.mayBeHasty(err, after) && isWorthIt:
+		if !chans.Sleep(ctx, longestPause-time.Since(l.answeredAt)) {
+			break
+		}
+		if words, err = l.ask(ctx, b); err == nil {
+			l.pacing.slowDown(&l.habits, after)
+		}
+	case l.pause > 0 && isWorthIt && b.hasAnswered: // It may have followed an answer to another edge.
+		for tries := 0; tries < mostSidesteps && isPassedOver(err) && ctx.Err() == nil; tries++ {
+			l.sidestep()
+			l.rest(ctx, b)
+			words, err = l.ask(ctx, b)
+		}
 	}
 	return words, err
+}
+
+// rest waits until a block may be asked for, and returns how long ago the connection's last answer then was.
+func (l *link) rest(ctx context.Context, b *block) time.Duration {
+	now := sample.Now()
+	wait := time.Duration(b.slotAt(now)-now) + time.Duration(l.phase*float64(min(b.interval, sample.Second)))
+	if !l.answeredAt.IsZero() {
+		wait = max(wait, l.pause-time.Since(l.answeredAt))
+	}
+	if wait > 0 {
+		chans.Sleep(ctx, wait)
+	}
+	if l.answeredAt.IsZero() {
+		return math.MaxInt64
+	}
+	return time.Since(l.answeredAt)
 }
 
 func (l *link) ask(ctx context.Context, b *block) ([]uint16, error) {
