@@ -61,7 +61,11 @@ func (c *channel) takenApart(ctx context.Context, piece *records.Piece) cause {
 func ofConnections(gaps []records.Gap, period sample.Time) (causes []cause) {
 	for _, own := range gaps {
 		span := sample.Span{From: own.Span.From - period - sample.Second, To: own.Span.To + period}
-		causes = append(causes, cause{Spans: sample.Spans{span}, Reason: records.SourceSilent, Detail: own.Detail, IsRough: true, OfSensors: true})
+		c := cause{Spans: sample.Spans{span}, Reason: records.SourceSilent, Detail: own.Detail, IsRough: true, OfSensors: true}
+		if own.Reason == records.FarmDown { // That takes no more of a silence than its own time.
+			c.Spans, c.Reason, c.IsRough = sample.Spans{{From: span.From - unsynced, To: span.To + sample.Second}}, own.Reason, false
+		}
+		causes = append(causes, c)
 	}
 	return causes
 }

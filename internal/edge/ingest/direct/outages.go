@@ -21,7 +21,37 @@ type Ledger interface {
 }
 
 // causes has the vaguest first.
-var causes = []Cause{ServerPaused, NotConnected, PollMissed, QueueOverflowed, MessageMissed, ServerRestarted}
+var causes = []Cause{ServerPaused, NotConnected, PollMissed, QueueOverflowed, MessageMissed, ServerRestarted, NoReader}
+
+// reason is whose fault it is.
+func (c Cause) reason() records.Reason {
+	if c == NoReader {
+		return records.FarmDown
+	}
+	return records.SourceSilent
+}
+
+// noteNoReader takes a reader's first message. If every edge that was reading the device has gone, the time since is the farm's fault.
+// An edge that is out of touch with its farm can't tell, and a failed try to connect is the device's doing.
+func (r *reader) noteNoReader(m *held) {
+	var lastHeard sample.Time
+	r.all.mu.Lock()
+	for _, p := range r.all.peers {
+		if s := p.statuses[r.ID]; s.Live || s.Stalled {
+			lastHeard = max(lastHeard, p.asked)
+		}
+	}
+	isSuccessor := len(r.all.outdated[r.ID]) > 0
+	r.all.mu.Unlock()
+	if lastHeard == 0 || m.read-lastHeard <= freshFor || isSuccessor || !r.all.Inputs.Sink.Healthy() {
+		return
+	}
+	r.line.mu.Lock()
+	defer r.line.mu.Unlock()
+	if len(r.line.gaps) == 0 {
+		r.line.gaps.add(sample.Span{From: lastHeard, To: m.read}, NoReader)
+	}
+}
 
 func (id ID) outage(cause string) state.Outage {
 	return state.Outage{Turbine: id.Turbine, Protocol: id.Protocol, Cause: cause}
@@ -48,7 +78,7 @@ func (all *Readers) Gaps(g sample.Group) (list []records.Gap) {
 			}
 		}
 		for _, span := range spans {
-			list = append(list, records.Gap{Span: span, Detail: string(cause)})
+			list = append(list, records.Gap{Span: span, Reason: cause.reason(), Detail: string(cause)})
 		}
 	}
 	return list

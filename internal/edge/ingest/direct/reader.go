@@ -192,7 +192,9 @@ func (r *reader) take(ctx context.Context, m *held) {
 		r.held = append(r.held, m)
 		return
 	}
-	m.refit(r.line.fitting.Load())
+	if m.refit(r.line.fitting.Load()); r.heard == 0 {
+		r.noteNoReader(m)
+	}
 	v := r.awaitRivals(ctx, m)
 	r.noteUnread(m, &v)
 	r.noteMade(ctx, m)

@@ -54,6 +54,7 @@ type Cause string
 // The causes.
 const (
 	NotConnected    Cause = state.NotConnected
+	NoReader        Cause = "No edge machine was reading the turbine: those that had been were gone, and another had yet to connect."
 	ServerRestarted Cause = "The turbine's OPC UA server restarted."
 	ServerPaused    Cause = "The turbine's OPC UA server sent nothing, and has not shown that it went on sampling."
 	MessageMissed   Cause = "A notification from the turbine's OPC UA server was missed, and the server could not publish it again."
