@@ -2,21 +2,17 @@
 
 **Found by** reading, for [rounded-twice](rounded-twice.md). Times need not be rounded.
 
-**It shows** if a source stops while one leg lags by over 30 s, or by less if the lane moves meanwhile. The silence counts from that leg's last copy. Under `silent for 10s`, in the simulation:
+**It showed** if a source stopped while one leg lagged by over 30 s, or by less if the lane moved meanwhile. The silence counted from that leg's last copy, so its alert was dated late, or never came.
 
-| Silent from 40 s for | Lag | The lane's edge | Alert |
-|---|---|---|---|
-| 15 or 20 s | 8 or 25 s | Stays | At 50.1 s, which is right |
-| 60 s | 25 s | Dies at 41 s | At 75.1 s, confirmed |
-| 60 s | 35 s | Stays | At 85.1 s, confirmed |
-| 15 s | 8 s | Dies at 41 s | **None** |
-| 20 s | 35 s | Stays | **None** |
-
-**Cause.** A lane's primary remembers the first copies for 30 s, and a new primary has none. A copy that it doesn't know is logged, and heard as any resend is.
+**Cause.** A lane's primary remembers the first copies for 30 s, and a new primary has none. A copy that it didn't know was logged, and heard as any resend is.
 
 **A wrong guess:** that this is only lateness, since `silent` goes by when samples arrived. But the same arrivals ring or don't, by whether an edge fails. That breaks promise 8.
 
-**Not built.** The primary could look for an old entry's first copies in its log, which would put a read on the path of every backlog. Readers can't tell, since only rounded samples name their legs.
-The standby could remember its copies, but it doesn't know that the primary has synced them, so it could acknowledge no repeat by them. Nor is it always the next primary.
+**Fix, in part.** The primary looks for such first copies in its log (`edge/keep/oldtwins.go`). It can't tell that those are on two disks, so it logs the later copy, but as a `Last` sample, which no release hears if it is late.
+It reads only for an entry that begins before the end of what it has forgotten or was given as the standby.
 
-**Test.** `TestKnownATwinsOldCopiesHideNoSilence` and `TestKnownATwinsCopiesHideNoSilenceAfterAFailover`.
+**Tests.** `TestATwinsLaggingCopiesHideNoSilence` and `TestATwinsBacklogThatComesInOrderIsLookedForInNoLog`.
+
+**Cost.** A read of the log for each entry of a leg that lags so far, and of a twin's backlog that comes after live samples.
+
+**Still open** where the new primary was not the standby, as when an edge that has returned gets its lane back: `TestKnownATwinsCopiesHideNoSilenceAfterAHandBack`. It would have to ask other edges before it logs each entry.

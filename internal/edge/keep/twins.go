@@ -10,8 +10,7 @@ import (
 )
 
 // A twin gateway sends everything to two edges, so a lane's primary is offered each sample twice. It logs the first, and
-// acknowledges the second once that is on two disks. A repeat that it has forgotten is logged, and read as a resend.
-// That counts once, but is heard, so it can hide a silence: see journal/bugs/twin-old-copy.md.
+// acknowledges the second once that is on two disks. A repeat that it has forgotten is logged, and read as a resend (oldtwins.go).
 
 // A turbine's entries are remembered for twinsFor, up to mostTwinBytes.
 const twinsFor, mostTwinBytes = 30 * sample.Second, 8 << 20
@@ -31,11 +30,13 @@ type firsts struct {
 	mu     sync.Mutex // Held from a look at those until what is new has joined them.
 	logged []first
 	bytes  int
+	others unremembered
 }
 
 type first struct {
 	entry *log.Entry
 	held  *held
+	lane  sample.Kinds
 }
 
 // of also forgets the turbines whose lanes have gone elsewhere.
@@ -59,6 +60,7 @@ func (t *twins) of(turbine int, now sample.Time) *firsts {
 
 func (f *firsts) forget(now sample.Time) {
 	for len(f.logged) > 0 && (f.bytes > mostTwinBytes || sample.Time(f.logged[0].held.stamp) < now-twinsFor) {
+		f.others.forget(f.logged[0])
 		f.bytes -= len(f.logged[0].entry.Data)
 		f.logged[0], f.logged = first{}, f.logged[1:]
 	}
@@ -73,7 +75,8 @@ func (k *Keeper) holdTwin(e *log.Entry, h *held) {
 	f.forget(now)
 	rest, awaited := withoutRepeats(e, k.near(f, e))
 	if rest != nil {
-		rest = new(*rest) // Its ticket may be this edge's own.
+		table := k.table.Load()
+		rest = new(*k.withOldCopiesUnheard(&f.others, table, rest)) // Its ticket may be this edge's own.
 		f.keepInOrder(rest)
 		own := h
 		if awaited != nil { // Its sender waits for those too.
@@ -83,7 +86,7 @@ func (k *Keeper) holdTwin(e *log.Entry, h *held) {
 		if !k.logAndCopy(rest, own, nil) {
 			return
 		}
-		f.logged, f.bytes = append(f.logged, first{rest, own}), f.bytes+len(rest.Data)
+		f.logged, f.bytes = append(f.logged, first{rest, own, laneOf(table, e).Kinds}), f.bytes+len(rest.Data)
 	}
 	if awaited != nil {
 		k.answer(k.follow(h, awaited))

@@ -64,6 +64,34 @@ func WithoutRepeats(e *log.Entry, earlier []*log.Entry) (rest *log.Entry, used [
 	return rest, own.used
 }
 
+// WithCopiesUnheard is WithoutRepeats for an entry that must be logged whole. What that would take out is marked, and shows no life.
+func WithCopiesUnheard(e *log.Entry, earlier []*log.Entry) *log.Entry {
+	rest, used := WithoutRepeats(e, earlier)
+	if used == nil {
+		return rest
+	}
+	marked := new(*e)
+	marked.Data = nil
+	var had []earlierSample
+	for kind, section := range e.FieldSections {
+		had = appendEarlier(had[:0], earlier, kind, e.Span)
+		readings, next := slices.Collect(Readings(log.SectionBody(section))), 0
+		for i := range readings {
+			var same []earlierSample
+			switch r := &readings[i]; {
+			case r.Mode == Alive && rest == nil:
+				r.Guess = IsNew
+			case r.Mode == Timed:
+				if next, same = atTimeOf(had, next, r); len(same) > 0 {
+					r.Mode = Last
+				}
+			}
+		}
+		marked.Data = log.AppendSection(marked.Data, kind, AppendReadings(nil, readings))
+	}
+	return marked
+}
+
 // sieve is the work on one entry.
 type sieve struct {
 	had      []earlierSample // Of the kind at hand.

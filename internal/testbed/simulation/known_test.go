@@ -43,14 +43,10 @@ func TestKnownAGatewayThatWaitsGetsAlertsFromALoneEdge(t *testing.T) {
 // The rest have a quorum, so two edges are down when the alert is handed back.
 func TestKnownAPartedEdgesReturnClearsADeadOneOfAGap(t *testing.T) { partedBesideADeadEdge(t, 5, 3) }
 
-func TestKnownATwinsOldCopiesHideNoSilence(t *testing.T) {
-	play(t, silentTwin(secondFeed{holds: 35 * second}, 20*second), nil, nil)
-}
-
-// The first edge has the lane.
-func TestKnownATwinsCopiesHideNoSilenceAfterAFailover(t *testing.T) {
-	s := silentTwin(secondFeed{holds: 8 * second}, 15*second)
-	s.add(away(kill, 1, 41_000, 100_000))
+// The first edge gets its lane back while the leg lags. Its log lacks the first copies.
+func TestKnownATwinsCopiesHideNoSilenceAfterAHandBack(t *testing.T) {
+	s := silentTwin(secondFeed{holds: 25 * second}, 20*second)
+	s.add(away(kill, 1, 15_000, 35_000))
 	play(t, s, nil, nil)
 }
 
