@@ -7,7 +7,7 @@
 **Cause.** Readings were delivered, and so spooled, only at the end of their round of requests.
 
 **Fix.** Those that have waited 0.2 s are delivered while the request goes on (`modbus/early.go`). Such a message's span must end before the slot that is half read, so it also says how far its readings lie beyond that.
-Else an edge that had kept only the slot before would count as having them. The spool has that in a new optional field, which 0.6.0 ignores.
+Else an edge that had kept only the slot before would count as having them. The spool's form is unchanged, since that follows from the readings.
 
 **Not chosen.** A message for each answer, which is ten times as many for a device with 50 blocks.
 

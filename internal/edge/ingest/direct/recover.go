@@ -88,6 +88,9 @@ func runsOf(table *route.Table, left *spool.Left) (runs []run, problem error) {
 			problem = err
 			continue
 		}
+		if head.Protocol == catalog.Modbus {
+			m.MeasureAhead()
+		}
 		if m.catalog > uint32(table.Catalog.Version) {
 			return nil, errLaterCatalog
 		}

@@ -161,6 +161,13 @@ func (v *rivals) leftOver() (unread Set) {
 	return unread
 }
 
+// MeasureAhead sets Ahead, for readings that go by the clock of the span.
+func (m *Message) MeasureAhead() {
+	for i := range m.Readings {
+		m.Ahead = max(m.Ahead, m.Readings[i].Time-m.Span.To)
+	}
+}
+
 // reach is the time that another edge must have read, to have all that a message has.
 func (m *Message) reach() sample.Span { return sample.Span{From: m.Span.From, To: m.Span.To + m.Ahead} }
 

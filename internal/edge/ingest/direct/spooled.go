@@ -55,7 +55,6 @@ type spooledMessage struct {
 	Connected sample.Time   `cbor:"8,keyasint"`
 	Epoch     uint64        `cbor:"9,keyasint"`
 	Catalog   uint32        `cbor:"10,keyasint"`
-	Ahead     sample.Time   `cbor:"11,keyasint,omitempty"`
 }
 
 // A reading is a byte of these flags, and then what they leave to say, in their order. With no flag, it is of the last reading's sensor.
@@ -98,7 +97,7 @@ func (g *guess) learn(r *Reading) {
 }
 
 func (m *received) spooled() []byte {
-	head := records.Marshal(spooledMessage{m.Span, m.Confirms, m.Lacks, m.Pauses, []byte(m.Unread), m.read, m.at, m.connected, m.epoch, m.catalog, m.Ahead})
+	head := records.Marshal(spooledMessage{m.Span, m.Confirms, m.Lacks, m.Pauses, []byte(m.Unread), m.read, m.at, m.connected, m.epoch, m.catalog})
 	data := append(binary.AppendUvarint(make([]byte, 0, 16+len(head)+12*len(m.Readings)), uint64(len(head))), head...)
 	g := guess{sensor: -1, first: m.Span.To}
 	for i := range m.Readings {
@@ -141,7 +140,7 @@ func unspool(data []byte, sensors int) (*received, error) {
 		return nil, errMalformed
 	}
 	m := &received{
-		Message: Message{Span: head.Span, Ahead: head.Ahead, Confirms: head.Confirms, Lacks: head.Lacks, Pauses: head.Pauses, Unread: Set(head.Unread)},
+		Message: Message{Span: head.Span, Confirms: head.Confirms, Lacks: head.Lacks, Pauses: head.Pauses, Unread: Set(head.Unread)},
 		read:    head.Read, at: head.At, connected: head.Connected, epoch: head.Epoch, catalog: head.Catalog,
 	}
 	g := guess{sensor: -1, first: m.Span.To}

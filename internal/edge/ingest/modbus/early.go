@@ -60,9 +60,7 @@ func (p *poller) noteDelivery(m *direct.Message) {
 	if !p.isMidRound {
 		return
 	}
-	for i := range m.Readings {
-		m.Ahead = max(m.Ahead, m.Readings[i].Time-m.Span.To)
-	}
+	m.MeasureAhead()
 	unread := m.Unread
 	m.Unread = direct.SetOf(len(p.states), func(i int) bool { return unread.Has(i) || p.sensors[i].OnChange && p.states[i].slot == 0 })
 }
