@@ -1,6 +1,7 @@
 package hook
 
 import (
+	"cmp"
 	"errors"
 	"slices"
 
@@ -22,7 +23,7 @@ func Dated(before, after model.Policy) model.Policy {
 		hook := &after.Webhooks[i]
 		hook.Since = sample.Now()
 		if j := slices.IndexFunc(before.Webhooks, func(old model.Webhook) bool { return isUnmoved(&old, hook) && old.TakesAs(hook) }); j >= 0 {
-			hook.Since = before.Webhooks[j].Since
+			hook.Since = cmp.Or(before.Webhooks[j].Since, hook.Since)
 		}
 	}
 	return after
@@ -116,10 +117,7 @@ func startPaging(from *archive.Archive, b *archive.Batch, old, hook model.Webhoo
 	for _, id := range queued {
 		isQueued[id] = true
 	}
-	knowsSince := old.Since
-	if !isUnmoved(&old, &hook) {
-		knowsSince = sample.Forever
-	}
+	knowsSince := toldSince(&old, &hook)
 	now, told := sample.Now(), map[bool][]*records.Alert{} // By whether they are acknowledged.
 	err = index.Each(from, index.Active, sample.Forever-1, func(rows []index.Record[index.Row]) error {
 		for _, stored := range rows {
@@ -146,6 +144,15 @@ func startPaging(from *archive.Archive, b *archive.Batch, old, hook model.Webhoo
 		}
 	}
 	return errors.Join(err, linksErr)
+}
+
+// toldSince returns from when an edited webhook's receiver has been told of everything. An earlier release drops that time,
+// and to page twice is then better than never.
+func toldSince(old, hook *model.Webhook) sample.Time {
+	if old.Since == 0 || !isUnmoved(old, hook) {
+		return sample.Forever
+	}
+	return old.Since
 }
 
 // stopPaging sends at once what still waited when a webhook ceased to page, and forgets its incidents. It hears of their ends as events.

@@ -7,7 +7,9 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
+	"maps"
 	"net/url"
+	"slices"
 	"time"
 
 	"github.com/eclipse/paho.golang/paho"
@@ -173,18 +175,16 @@ func (s *showing) publish(ctx context.Context, b *broker, prefix string, states 
 			work.Go(func() error { return b.publish(ctx, topic, payload, s.life) })
 		}
 	}
-	now, renewals := make(map[string]retained, len(states)), max(inFlight, len(states)/renewedIn+1)
+	now, isDue := make(map[string]retained, len(states)), s.dueForRenewal()
 	for _, state := range states {
 		topic := fmt.Sprintf("%s/farms/%d", prefix, state.Farm)
 		if state.Turbine != 0 {
 			topic += fmt.Sprint("/turbines/", state.Turbine)
 		}
 		was, payload := s.retained[topic], b.fitted(topic, state)
-		if bytes.Equal(payload, was.payload) {
-			if now[topic] = was; renewals == 0 || time.Since(was.sent) < s.life/3 {
-				continue
-			}
-			renewals--
+		if bytes.Equal(payload, was.payload) && !isDue[topic] {
+			now[topic] = was
+			continue
 		}
 		now[topic] = retained{payload, time.Now()}
 		s.retained[topic] = now[topic]
@@ -200,6 +200,16 @@ func (s *showing) publish(ctx context.Context, b *broker, prefix string, states 
 		s.retained = now
 	}
 	return err
+}
+
+// dueForRenewal returns one look's share of the topics. The oldest go first, or those of a far broker would never all get a turn.
+func (s *showing) dueForRenewal() map[string]bool {
+	topics := slices.SortedFunc(maps.Keys(s.retained), func(a, b string) int { return s.retained[a].sent.Compare(s.retained[b].sent) })
+	isDue := map[string]bool{}
+	for _, topic := range topics[:min(len(topics), max(inFlight, len(topics)/renewedIn+1))] {
+		isDue[topic] = time.Since(s.retained[topic].sent) >= s.life/3
+	}
+	return isDue
 }
 
 // fitted lists as many of a state's alerts as the broker takes. To keep under half of what it has refused finds its limit in a few tries.

@@ -35,7 +35,7 @@ func (s *Server) passOnWebhooks(c *serve.Call, config *records.Config, e *model.
 }
 
 // heirsOf returns the rules that an edit gives a removed one's text, or a name that it has had. If the same edit removes it, and gives those to
-// no rule, it returns the newer rules in force that have them.
+// no rule, it returns the newer or changed rules in force that have them.
 func (s *Server) heirsOf(c *serve.Call, id int, config *records.Config, e *model.Edit, isBatch bool) (heirs []int, _ error) {
 	isRemoved := func(id int) bool {
 		return slices.ContainsFunc(e.Rules, func(change model.RuleChange) bool { return change.Rule.ID == id && change.What == model.RuleRemoved })
@@ -67,7 +67,15 @@ func (s *Server) heirsOf(c *serve.Call, id int, config *records.Config, e *model
 		return heirs, nil
 	}
 	for _, rule := range config.Rules { // Its heir may have been added first.
-		if rule.ID > id && !isRemoved(rule.ID) && !rule.Test && (isSame(&rule) || readsSame(&rule) && highestSeverity(&rule) >= highestSeverity(old)) {
+		isNewer := rule.ID > id
+		if rule.ID < id && isSame(&rule) { // Or it may have been changed first.
+			past, err := s.HQ.RuleHistory(c.Context(), rule.ID)
+			if err != nil {
+				return nil, err
+			}
+			isNewer = len(past) > 0 && !isSame(&past[0].Rule)
+		}
+		if isNewer && !isRemoved(rule.ID) && !rule.Test && (isSame(&rule) || readsSame(&rule) && highestSeverity(&rule) >= highestSeverity(old)) {
 			heirs = append(heirs, rule.ID)
 		}
 	}
