@@ -20,6 +20,7 @@ type laneID struct {
 type backlogs struct {
 	mu      sync.Mutex
 	arrived map[laneID]sample.Time // Each one's last old entry.
+	asides  map[laneID]aside
 }
 
 // gains takes an entry, and reports whether it is of a backlog that comes at least twice as fast as it was made.
@@ -35,4 +36,50 @@ func (b *backlogs) gains(lane laneID, e *log.Entry) bool {
 	since := e.Arrived - b.arrived[lane]
 	b.arrived[lane] = e.Arrived
 	return 0 <= since && 2*since < e.Span.Len()
+}
+
+// A gateway that sends live samples first gets to its backlog only while it waits for no answer. So those are not left to the next step.
+
+const (
+	// Live samples that leap over leastAside may have a backlog behind them. It is expected for asideBeginsWithin.
+	leastAside, asideBeginsWithin = 5 * sample.Second, 30 * sample.Second
+	// Once that has begun, it is expected for asideLasts after each part, until it reaches them. One whose end is unknown is for leastAside.
+	asideLasts = 10 * sample.Minute
+)
+
+// aside is what a lane's field gateway may have set aside.
+type aside struct {
+	reached sample.Time
+	gap     sample.Span // The last that its live samples have leapt, unless that is filled.
+	until   sample.Time
+}
+
+// waitsBehind takes an entry, and reports whether a backlog may be waiting for its answer.
+func (b *backlogs) waitsBehind(lane laneID, e *log.Entry) bool {
+	if !isFromField(e) {
+		return false
+	}
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	if b.asides == nil {
+		b.asides = map[laneID]aside{}
+	}
+	a := b.asides[lane]
+	switch isLive := e.Arrived-e.Span.To <= longestLive; {
+	case e.Flags != 0:
+	case isLive && a.reached != 0 && e.Span.From-a.reached > leastAside:
+		a.gap, a.until = sample.Span{From: a.reached, To: e.Span.From}, max(a.until, e.Arrived+asideBeginsWithin)
+	case isLive || e.Arrived-a.reached > longestLive: // It does not come between live ones.
+	case a.gap.Has(e.Span.To) && e.Span.To < a.gap.To-longestLive:
+		a.until = e.Arrived + asideLasts
+	case e.Span.To > a.gap.From && !a.gap.Empty():
+		a.gap, a.until = sample.Span{}, e.Arrived+leastAside
+	default:
+		a.until = max(a.until, e.Arrived+leastAside)
+	}
+	if e.Flags == 0 {
+		a.reached = max(a.reached, min(e.Span.To, e.Arrived))
+	}
+	b.asides[lane] = a
+	return e.Arrived < a.until
 }

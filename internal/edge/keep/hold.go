@@ -93,8 +93,12 @@ func (k *Keeper) hold(e *log.Entry, from sender, copyOf *origin, p patience) {
 	if table == nil || repeat {
 		return
 	}
-	if lane := (laneID{e.Turbine, laneOf(table, e).Kinds}); k.backlogs.gains(lane, e) {
+	lane := laneID{e.Turbine, laneOf(table, e).Kinds}
+	if k.backlogs.gains(lane, e) {
 		k.Scheduler.Reserve(lane)
+	}
+	if p != unawaited && k.backlogs.waitsBehind(lane, e) {
+		pace = mesh.Now
 	}
 	if e.Flags&log.Carry != 0 && from.edge != k.Self && !isFromPrimary(laneOf(table, e), copyOf) {
 		e.Belated = true

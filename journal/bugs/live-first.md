@@ -1,0 +1,16 @@
+# live-first: a gateway that sends live samples first never gets to its backlog
+
+**Found by** the scenario `long-backlog`. With 27 turbines, several line gateways had sent next to nothing of their backlog four minutes after the return, while the edges used half of their cores.
+
+**Cause.** Such a gateway sends a part of its backlog only if an answer comes before its next live message is due, which is every 100 ms. An edge takes up to 80 ms over a live entry, to share frames and syncs, unless its gateway shows that it is waiting: by sending again within 10 ms of an answer.
+One that needed 20 ms to make and send a message never showed that. It got the slow answers, and so never had time for its backlog.
+
+**Fix.** Both holders answer at once while a lane's live samples have leapt over a gap that is yet to be filled, or old entries come between them (`edge/keep/backlogs.go`).
+
+**Test.** `TestAGatewayThatSendsLiveSamplesFirstGetsToItsBacklog`. Before, it sent none of it.
+
+**Cost.** Each entry of such a lane has its own frames and sync: for 30 s after any gap of over 5 s, and while its backlog lasts.
+
+**Wrong guess.** That the edges were short of processors, or that reviews took them. Their goroutines showed writes that waited, and logs and links that were idle.
+
+**Left.** A gateway whose round trip takes over its interval for other reasons still gains nothing. It needs a second connection.
