@@ -29,7 +29,8 @@ This lists what an edge does because input is late, resent or in doubt. Paths ar
 | Another gateway's signs of life | No late input unless they change a value | `TestGatewaysAtDifferentPacesBringNoLateInput` |
 | Finding what a late entry has changed | 64 entries and 20 ms for each report, and the one that passes that. That one reads all copies around it, and a switch's notices since its last carry | None. It took 7% in `long-backlog` |
 | Reports of late spans | One a second in the middle of a backlog | `TestTheMiddleOfABacklogIsReportedOnceASecond` |
-| Carries | Each reads the notices since the last. They go one at a time, so a busy edge makes fewer and larger ones | None |
+| A backlog's notices to each report-on-change kind | Two for each second of a message | **`TestABacklogsMessageLeavesAFewNoticesHoweverManySensorsItHas`** |
+| Carries | Each reads the notices since the last, so a busy edge makes fewer and larger ones | None |
 | Health's count of sensors | What is new since the last count (`source/valued.go`) | **`TestACountOfSensorsCostsWhatIsNewInABacklog`** |
 
 ## Doubts
@@ -55,3 +56,6 @@ This lists what an edge does because input is late, resent or in doubt. Paths ar
 ## What is left
 
 A field gateway's resends stay in the log, so every later reader pays for them. To log only their hearings would end that, and takes a new kind of entry.
+
+An edge that is alone acknowledges nothing, so its gateways resend for as long as that lasts. With 36 turbines it used 1.7 of its 2 cores, and stayed at about 3,000 MiB from 100 s on.
+Its heap was mostly entries and parked Sparkplug data that waited for a second disk.

@@ -14,3 +14,6 @@ One that needed 20 ms to make and send a message never showed that. It got the s
 **Wrong guess.** That the edges were short of processors, or that reviews took them. Their goroutines showed writes that waited, and logs and links that were idle.
 
 **Left.** A gateway whose round trip takes over its interval for other reasons still gains nothing. It needs a second connection.
+
+**Found on the way.** A message of a backlog was meant to leave each report-on-change kind one notice for each second that it has. One that went sensor by sensor across a second's end left two for each sensor, and carries and reports spent a fifth of the edges' time on those.
+It now leaves at most two for a second (`edge/ingest/field/replays.go`): `TestABacklogsMessageLeavesAFewNoticesHoweverManySensorsItHas`.

@@ -41,6 +41,7 @@ type Part struct {
 	times    sample.Span        // Holds the source time of each sample that came with one.
 	// replayed has a source time from each second of the samples that are flagged as a backlog.
 	replayed []sample.Time
+	replays  replays
 	losses   []loss
 	breaks   []series.Reading // Notices for each report-on-change kind.
 	// steps has, by source, the step back that its heartbeats have shown.
@@ -76,10 +77,7 @@ func (p *Part) addSample(s catalog.Sensor, r Reading, onChange bool, at stamp) {
 	}
 	p.add(s, kept)
 	if r.Mode == Replayed {
-		n := len(p.replayed)
-		if n == 0 || p.replayed[n-1]/sample.Second != kept.Time/sample.Second {
-			p.replayed = append(p.replayed, kept.Time)
-		}
+		p.noteReplayed(kept.Time)
 	}
 }
 
