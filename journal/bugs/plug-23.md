@@ -9,8 +9,9 @@
 **Fix.** The clerk does that with no birth, for each device whose data can be read, quiet ones too (`mqtt/unborn.go`). It logs a Resume, so that the new connection's end counts, and the next move goes on from it. An Affirm would also have ended the doubt about a lost change.
 
 **What failed.** Vouching at once for messages with no timestamps. A full queue's gap comes later, and could not be dated back into the move. Two existing tests showed that.
+And looking in the logs under the node's lock, which held up its live messages, and hung seed 978000105.
 
-**Test.** `TestASwitchIsKnownWithNoBirthIfTheNumbersGoOn` failed before.
+**Test.** `TestASwitchIsKnownWithNoBirthIfTheNumbersGoOn` failed before. So did 12 of the 16 seeds from 978000101 on, with `-draw switches`.
 
 **Cost.** One note for each node, which lists its devices, and the looks in the logs that a rebirth would have had.
 

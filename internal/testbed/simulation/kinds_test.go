@@ -197,14 +197,14 @@ func (d *drawer) lookBack() {
 	d.moments = append(d.moments, at+50*second, at+80*second, at+90*second)
 }
 
-// switching keeps the switch off Sparkplug, where a lost connection leaves its value unknown.
+// switching keeps the switch off Sparkplug, where a lost connection leaves its value unknown. Behind a bridge with fixed aliases, it doesn't.
 func (d *drawer) switching(spoken []kind) {
-	spoken = slices.DeleteFunc(slices.Clone(spoken), func(k kind) bool { return k == kind(sparkplug) })
+	spoken = slices.DeleteFunc(slices.Clone(spoken), func(k kind) bool { return k == kind(sparkplug) && !hasFixedAliases(d.seed) })
 	if len(spoken) == 0 {
 		return
 	}
 	nacelle := &d.gateways[slices.IndexFunc(d.gateways, func(h habit) bool { return slices.Contains(h.components, "nacelle") })]
-	if nacelle.protocol != sparkplug && d.IntN(2) == 0 {
+	if hasFixedAliases(d.seed) || nacelle.protocol != sparkplug && d.IntN(2) == 0 {
 		nacelle.components = append(nacelle.components, tapComponent)
 	} else {
 		own := d.habit(spoken)

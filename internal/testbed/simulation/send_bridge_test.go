@@ -20,6 +20,7 @@ import (
 const firstOfBridges = 78_000_000
 
 // From this one on, for a million, the bridges have one connection, keep the order, and relay no commands. Aliases are declared fixed, and imports move sensors.
+// A story with no other fault loses an edge twice.
 const firstOfFixedAliases = 978_000_000
 
 func hasFixedAliases(seed uint64) bool { return seed/1_000_000 == firstOfFixedAliases/1_000_000 }
@@ -33,6 +34,11 @@ func playBridges(t *testing.T, seed uint64, allowed []kind) {
 	}
 	for i := range s.gateways {
 		s.gateways[i].declared.quality, s.gateways[i].declared.aliases = api.QualityOPCClassic, api.AliasesFixed
+	}
+	if rng := rand.New(rand.NewPCG(seed, 8)); len(s.faults) == 0 {
+		for _, at := range []sample.Time{10 * second, 40 * second} {
+			s.add(fault{kind: []faultKind{kill, powerOff, pause}[rng.IntN(3)], farm: 1, machine: 1 + rng.IntN(s.edges), at: at, length: 8 * second})
+		}
 	}
 	playMoves(t, s)
 }

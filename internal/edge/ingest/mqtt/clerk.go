@@ -114,12 +114,12 @@ func (n *edgeNode) look(ctx context.Context, since sample.Time) (isDone bool) {
 	isUnweighed = n.weighLogged(d) || isUnweighed
 	n.watchKin(d)
 	n.settle(d)
+	n.goOn(d.hand)
+	n.goOnAfterAbsence(d.hand)
 
 	n.mu.Lock()
 	b, now := &n.book, d.w.Arrived
 	n.carryOnLater(d.hand)
-	n.goOn(d.hand)
-	n.goOnAfterAbsence(d.hand)
 	if len(n.held) == 0 {
 		b.shelve(now)
 	}

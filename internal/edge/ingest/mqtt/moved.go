@@ -69,6 +69,10 @@ func (n *edgeNode) number(seq uint8, hash uint32) uint64 {
 	if n.born {
 		session = n.bdSeq << 8 & sessionBits
 	}
+	return numberIn(session, seq, hash)
+}
+
+func numberIn(session uint64, seq uint8, hash uint32) uint64 {
 	return (uint64(hash)<<32 | session | uint64(seq)) & numberBits
 }
 
@@ -85,25 +89,27 @@ func (n *edgeNode) handOver(w *field.Write) *field.Handover {
 		n.broken = nil
 		return nil
 	}
-	return n.follows(w, from, 0)
+	handover, _ := n.follows(w, from, n.number(0, 0), 0)
+	return handover
 }
 
-// follows returns nil unless some messages go on from the last connection's, but for some bits of their numbers.
+// follows returns nil unless some messages go on from the last connection's, but for some bits of their numbers. It needs no lock.
 // That may have been read further, by an edge that was frozen or cut off, but the bridge has then sent the rest again.
-func (n *edgeNode) follows(w *field.Write, from *resumption, unknownBits uint64) *field.Handover {
-	return n.search(w, from.connected, func(numbers []uint64) (place int, isSure bool) {
+func (n *edgeNode) follows(w *field.Write, from *resumption, session, unknownBits uint64) (handover *field.Handover, lastSession uint64) {
+	handover = n.search(w, from.connected, func(numbers []uint64) (place int, isSure bool) {
 		place = len(numbers) - 1
 		for i, number := range numbers {
-			if from.resent && (number^n.number(from.first, from.hash))&^unknownBits == 0 {
+			if from.resent && (number^numberIn(session, from.first, from.hash))&^unknownBits == 0 {
 				place = i - 1
 			}
 		}
-		if place < 0 || (numbers[place]^n.number(from.first-1, 0))&seqBits&^unknownBits != 0 {
+		if place < 0 || (numbers[place]^numberIn(session, from.first-1, 0))&seqBits&^unknownBits != 0 {
 			return -1, place >= 0
 		}
-		n.session = numbers[place] & sessionBits
+		lastSession = numbers[place] & sessionBits
 		return place, true
 	})
+	return handover, lastSession
 }
 
 // search is field's Handover. A twin's client that has logged no numbers goes by those from before it was one.

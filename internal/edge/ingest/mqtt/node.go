@@ -3,7 +3,6 @@ package mqtt
 import (
 	"cmp"
 	"slices"
-	"sync"
 
 	"github.com/windsnap/windsnap/internal/edge/ingest/field"
 	"github.com/windsnap/windsnap/internal/sample"
@@ -20,7 +19,7 @@ type edgeNode struct {
 	users int // Under the lock of all.
 	bell  bell
 
-	mu          sync.Mutex
+	mu          slowLock
 	links       []*link
 	devices     map[string]*device // "" is the node itself.
 	version     int                // Of the catalogue by which those have their turbines.
@@ -64,9 +63,15 @@ type edgeNode struct {
 	book book
 }
 
+// slowLock is a mutex that may be held over a look in the logs, as it is at a birth. A wait for a sync.Mutex would stop virtual time.
+type slowLock chan struct{}
+
+func (l slowLock) Lock()   { l <- struct{}{} }
+func (l slowLock) Unlock() { <-l }
+
 func newEdgeNode(all *nodes, key uint64, id nodeID) *edgeNode {
 	return &edgeNode{
-		nodeID: id, all: all, key: key, devices: map[string]*device{}, hasMisread: map[string]bool{}, bdSeq: noBdSeq, standing: all.inputs.Sink.Standing(),
+		nodeID: id, all: all, mu: make(slowLock, 1), key: key, devices: map[string]*device{}, hasMisread: map[string]bool{}, bdSeq: noBdSeq, standing: all.inputs.Sink.Standing(),
 		bell: bell{rung: make(chan struct{}, 1)}, book: book{entries: map[uint64]*entry{}, last: newRecollection(), inAll: &all.inBooks},
 	}
 }

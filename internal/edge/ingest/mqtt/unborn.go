@@ -39,48 +39,83 @@ type goingOn struct {
 	weighed map[string]faith
 }
 
-// goOn is for a node that has had no birth since its bridge moved.
+// goOn is for a node that has had no birth since its bridge moved. Call it without the node's lock: no live message may wait for its looks in the logs.
 func (n *edgeNode) goOn(h hand) {
 	g, now := &n.goingOn, h.w.Arrived
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	resumed := n.resumed
 	mayAsk := func(l *link) bool { return l.canAsk && now-l.connected < birthPatience }
 	// A bridge's full queue may yet show a gap, which only a timestamp can date.
-	if n.born || n.resumed == nil || !n.order.isWhole() || n.order.stamp == 0 || slices.ContainsFunc(n.links, mayAsk) {
+	stands := func() bool { return !n.born && n.resumed == resumed && n.order.isWhole() && n.order.stamp != 0 }
+	if resumed == nil || !stands() || slices.ContainsFunc(n.links, mayAsk) {
 		return
 	}
 	if g.from == nil && g.times < 2 && now-g.sought > inFlight { // The last numbers may be logged late.
-		g.from, g.sought, g.times, g.weighed = n.follows(h.w, n.resumed, sessionBits), now, g.times+1, map[string]faith{}
+		n.mu.Unlock()
+		from, session := n.follows(h.w, resumed, 0, sessionBits)
+		if n.mu.Lock(); !stands() {
+			return
+		}
+		*g, n.session = goingOn{from, now, g.times + 1, map[string]faith{}}, session
 	}
-	if g.from == nil {
+	from, trust := g.from, n.trust(h.w)
+	if from == nil {
 		return
 	}
-	trust := n.trust(h.w)
 	for _, name := range slices.AppendSeq(n.listedDevices(h.w), maps.Keys(n.devices)) {
-		if was, isWeighed := g.weighed[name]; (!isWeighed || was < trust) && n.goOnWith(h, name, trust) {
+		if was, isWeighed := g.weighed[name]; isWeighed && was >= trust {
+			continue
+		}
+		last, isFinal := n.tableToGoOn(h, name, trust)
+		if last != nil {
+			if n.lookAhead(h, last, from); !stands() {
+				return
+			}
+			last, isFinal = n.tableToGoOn(h, name, trust)
+		}
+		if last != nil {
+			n.goOnWith(h, name, last)
+		}
+		if isFinal {
 			g.weighed[name] = trust
 		}
 	}
 }
 
-// goOnWith reports false if some of the device's data has yet to be read.
-func (n *edgeNode) goOnWith(h hand, name string, trust faith) bool {
-	d := n.devices[name]
-	if n.broken[name] || d != nil && (d.born || d.goesOn) {
-		return true
+// lookAhead has a handover read what it needs for a device. It lets go of the node's lock meanwhile.
+func (n *edgeNode) lookAhead(h hand, d *device, from *field.Handover) {
+	names := &device{turbine: d.turbine, leg: d.leg, byName: map[string]*declared{}}
+	for m := range d.all {
+		names.byName[string(m.name)] = &declared{name: m.name, isHousekeeping: m.isHousekeeping}
 	}
-	last := n.book.last.tables[name]
-	if last == nil {
+	n.mu.Unlock()
+	defer n.mu.Lock()
+	names.carry(hand{h.sparkplug, h.w.Next(), noPacket}, from) // That write is never committed.
+}
+
+// tableToGoOn returns what a device's last birth declared, if none of its changes can have been missed. That is final unless some of its data has yet to be read.
+func (n *edgeNode) tableToGoOn(h hand, name string, trust faith) (last *device, isFinal bool) {
+	if d := n.devices[name]; n.broken[name] || d != nil && (d.born || d.goesOn) {
+		return nil, true
+	}
+	if last = n.book.last.tables[name]; last == nil {
 		last = n.rostered(h.w, name)
 	}
 	if trust != fixed && (last == nil || last.hasAliases()) {
-		return true
+		return nil, true
 	}
 	if isRead, isRefused := n.parkedOf(name, sample.Forever); !isRead || isRefused || last == nil || h.w.KnownTurbine(last.turbine) == nil {
-		return isRead
+		return nil, isRead
 	}
-	if d == nil {
-		d = n.blank(h.w, name)
-		n.devices[name] = d
+	return last, true
+}
+
+func (n *edgeNode) goOnWith(h hand, name string, last *device) {
+	if n.devices[name] == nil {
+		n.devices[name] = n.blank(h.w, name)
 	}
+	d := n.devices[name]
 	d.last, d.goesOn = last, true
 	n.vouch(h, d, n.goingOn.from)
 	if n.numbers == nil {
@@ -88,7 +123,6 @@ func (n *edgeNode) goOnWith(h hand, name string, trust faith) bool {
 			h.w.AddNumber(n.numbers, n.number(uint8(n.order.newest), n.order.hashes[n.order.newest%remembered]))
 		}
 	}
-	return true
 }
 
 func (d *device) hasAliases() bool {
@@ -107,14 +141,23 @@ func (n *edgeNode) hasOutlasted() bool {
 	return n.dropped != 0 && min(n.heard, n.stood) > n.dropped+birthPatience && !n.skipped && n.order.isWhole()
 }
 
-// goOnAfterAbsence voids the doubts that the farm has cast meanwhile.
+// goOnAfterAbsence voids the doubts that the farm has cast meanwhile. Call it without the node's lock.
 func (n *edgeNode) goOnAfterAbsence(h hand) {
+	n.mu.Lock()
+	defer n.mu.Unlock()
 	if !n.hasOutlasted() {
 		return
 	}
-	for _, d := range n.devices {
-		if (d.born || d.goesOn) && h.w.KnownTurbine(d.turbine) != nil {
-			n.vouch(h, d, h.w.Lasted(d.since))
+	for name, d := range maps.Clone(n.devices) {
+		if !d.born && !d.goesOn || h.w.KnownTurbine(d.turbine) == nil {
+			continue
+		}
+		since, from := d.since, h.w.Lasted(d.since)
+		if n.lookAhead(h, d, from); !n.hasOutlasted() {
+			return
+		}
+		if n.devices[name] == d && d.since == since {
+			n.vouch(h, d, from)
 		}
 	}
 	n.dropped = 0
