@@ -65,6 +65,8 @@ type scheduler struct {
 	known, inquired sample.Spans
 	// resumed, until the Welcome, has the only groups that may be shipped, and from when.
 	resumed map[sample.Group]sample.Time
+	// awaitSettling has the cuts that are settled even if that leaves all their groups.
+	awaitSettling map[string]bool
 	// costs has shipped.cost by kind, from the last piece of any turbine.
 	costs      map[sample.KindID]float64
 	pieceLimit int

@@ -27,7 +27,7 @@ func (s *scheduler) settle(now sample.Time, unsealed map[string]bool) []state.Se
 		for _, want := range left {
 			remaining += len(want.Kinds)
 		}
-		if (remaining < groups || groups == 0) && (!unsealed[id] || now-sh.idleSince > sealPatience) {
+		if (remaining < groups || groups == 0 || s.awaitSettling[id]) && (!unsealed[id] || now-sh.idleSince > sealPatience) {
 			out = append(out, state.Settled{Cut: id, Rev: sh.Rev, Left: left})
 		}
 	}

@@ -58,9 +58,10 @@ func (s *session) sendStatus(ctx context.Context) error {
 			}
 		}
 		status.At = sample.Now()
-		unsealed := map[string]bool{}
+		unsealed, awaitSettling := map[string]bool{}, map[string]bool(nil)
 		s.Farm.Read(func(state *state.State) {
 			status.Owes = owes(state, max(began, status.At-owedAfter))
+			awaitSettling = state.AwaitSettling()
 			for id := range state.Unsealed {
 				unsealed[state.Alerts[id].Snapshot] = true
 			}
@@ -72,7 +73,7 @@ func (s *session) sendStatus(ctx context.Context) error {
 		if err := s.conn.Send(records.Pack(records.Up{Status: &status}), class, 0); err != nil {
 			return err
 		}
-		if err := s.settle(status.At, unsealed, count%60 == 59); err != nil {
+		if err := s.settle(status.At, unsealed, awaitSettling, count%60 == 59); err != nil {
 			return err
 		}
 		select {
@@ -107,7 +108,7 @@ func owes(farm *state.State, before sample.Time) bool {
 	return false
 }
 
-func (s *session) settle(now sample.Time, unsealed map[string]bool, tidy bool) error {
+func (s *session) settle(now sample.Time, unsealed, awaitSettling map[string]bool, tidy bool) error {
 	var stillWanted sample.Spans
 	if tidy {
 		cuts, _ := s.cuts()
@@ -126,6 +127,7 @@ func (s *session) settle(now sample.Time, unsealed map[string]bool, tidy bool) e
 	if tidy {
 		s.scheduler.forget(stillWanted)
 	}
+	s.scheduler.awaitSettling = awaitSettling
 	if s.learnt.Settled = s.scheduler.settle(now, unsealed); len(s.learnt.Settled) > 0 {
 		chans.Signal(s.learn)
 	}
