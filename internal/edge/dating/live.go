@@ -156,16 +156,18 @@ func (e *era) offsetOf(p *piece, lag sample.Time) (offset, needs sample.Time, is
 	was := e.last.offset
 	unbroken := p.chain == e.last.chain && p.chain.lastWeak(e.last.place, p.place) == 0
 	putRight := !unbroken && was != 0 && OnTime(lag, 0) && (was == doubtful || distance(lag, was) > sample.Second)
+	// A slew or a backlog may have brought the era to this lag, so keeping it shows nothing.
+	mayBeRight := unbroken && was < 0 && OnTime(lag, 0) && !OnTime(lag, was) && p.chain.pieces.under(0).To-p.last >= liveAfter-steadyWithin
 	switch {
 	case InFuture(p.lag(), was), unbroken && p.chain.reach(e.last, p.place) < p.place:
 		return e.afresh(p, lag), liveAfter, true
 	case OnTime(lag, e.lag) && e.settled && e.isFarBack(lag, was):
 		return Shared(e.clocks, lag), sureAfter, true
-	case (e.keepsItsLag(p, lag) || OnTime(lag, was)) && !putRight:
+	case (e.keepsItsLag(p, lag) || OnTime(lag, was)) && !putRight && !mayBeRight:
 		return was, likelyAfter, !OnTime(lag, e.lag)
 	case e.hasSecondRun(p, lag, was) && !e.goesBack(p, was):
 		return e.afresh(p, lag), likelyAfter, true
-	case unbroken && was < 0 && OnTime(lag, 0) && p.chain.pieces.under(0).To-p.last >= liveAfter:
+	case mayBeRight:
 		return doubtful, sureAfter, true
 	case unbroken: // Its delay has changed.
 		return was, liveAfter, true
