@@ -25,6 +25,9 @@ type pulse struct {
 	pause    sample.Span
 	// stepped says that the offset is that of a step back, which changes are to follow.
 	stepped bool
+	// fell says that the last message's ended further back than a backlog's would, whatever it began with.
+	fell  bool
+	noted sample.Time // When this edge last told the ledger of a step.
 	// undecided has source times that count only if they prove to be a backlog's.
 	undecided []sample.Time
 
@@ -101,11 +104,19 @@ func (t *turbine) dateBeatsOf(w *Write, p *Part, source uint32, clocks []records
 	if w.declared.Order == api.OrderOldestFirst && gateway.signs == "" {
 		current = pulse.hearInOrder(v.beats, came)
 	}
-	v.isSteady = pulse.hear(sample.Span{From: slices.Min(current), To: slices.Max(current)}, came)
+	last, before := v.beats[len(v.beats)-1], cmp.Or(pulse.newest, v.beats[0])
+	hasHeld := pulse.hear(sample.Span{From: slices.Min(current), To: slices.Max(current)}, came)
+	pulse.fell = last < before-tolerance && !pulse.pause.Has(last)
+	var step stepNote
+	if gateway.signs == "" {
+		step = w.stepOf(t.id, source)
+	}
+	isNoted := step.offset != 0 && dating.OnTime(pulse.lag, step.offset)
+	v.isSteady = hasHeld || isNoted
 	admins := records.LastAdminClock(clocks).Offset
 	// Samples that are on time show that the gateway has no delay.
 	isPrompt := dating.OnTime(came-p.times.To, 0) || !gateway.live.Empty() && came-gateway.live.To <= series.AliveGap
-	isKnown := slices.ContainsFunc(clocks, func(c records.Clock) bool { return c.Offset > 0 && !c.ForAll() && dating.OnTime(pulse.lag, c.Offset) })
+	isKnown := isNoted || slices.ContainsFunc(clocks, func(c records.Clock) bool { return c.Offset > 0 && !c.ForAll() && dating.OnTime(pulse.lag, c.Offset) })
 	hasStepped := gateway.signs == "" && (pulse.wentBack || isKnown)
 	goesByArrival := hasStepped || isPrompt || isKnown || pulse.lag > dating.FarBack
 	var backlog []sample.Time
@@ -124,6 +135,9 @@ func (t *turbine) dateBeatsOf(w *Write, p *Part, source uint32, clocks []records
 	case goesByArrival && slices.Max(v.beats)-slices.Min(v.beats) <= longestFlush:
 		pulse.undecided, v.beats = append(pulse.undecided, v.beats...), []sample.Time{min(came, w.Came) - pulse.offset}
 	}
+	if hasHeld {
+		step.follow(w, pulse)
+	}
 	v.beats = append(v.beats, backlog...)
 	for i := range v.beats {
 		v.beats[i] = min(v.beats[i]+pulse.offset, w.Arrived)
@@ -134,7 +148,7 @@ func (t *turbine) dateBeatsOf(w *Write, p *Part, source uint32, clocks []records
 func (s *signer) mayBeLive(r *series.Reading) bool {
 	for _, source := range [...]uint32{r.Source, 0} {
 		if o := s.origins[lastvalue.Origin{Gateway: s.p.gateway, Source: source}]; o != nil && o.pulse.newest != 0 {
-			return o.signs == "" && o.pulse.lag > tolerance && !o.pulse.pause.Has(r.Time)
+			return o.signs == "" && (o.pulse.lag > tolerance || o.pulse.fell) && !o.pulse.pause.Has(r.Time)
 		}
 	}
 	return false
