@@ -15,7 +15,9 @@ import (
 func Carry(had []log.Entry, shape Shape, at sample.Time) (section []byte) {
 	var body []byte
 	for _, l := range slices.Concat(gather(had, shape).inForce(at)) {
-		body = appendCarried(body, l)
+		if body = appendCarried(body, l); l.unread != 0 {
+			body = appendCarried(body, l.stall())
+		}
 	}
 	if body == nil {
 		return nil

@@ -194,6 +194,7 @@ func inOrderSent(arrived []repeat) (run []repeat) {
 			run[i].at = max(run[i].at, run[i-1].at)
 		}
 	}
+	putOffUnread(run)
 	return run
 }
 
@@ -273,6 +274,9 @@ func (s *sensor) retimed() (_ *sensor, moved sample.Spans) {
 		if one.isVague && before.Quality == 0 {
 			served.vague = served.vague.Add(sample.Span{From: before.at(), To: one.at - 1})
 		}
+		if one.unread != 0 {
+			served.vague = served.vague.Add(sample.Span{From: one.arrived, To: one.at - 1})
+		}
 		l.Offset = one.at - l.Time
 		serve(l)
 	}
@@ -280,8 +284,9 @@ func (s *sensor) retimed() (_ *sensor, moved sample.Spans) {
 		serve(l)
 	}
 	for _, one := range r.repeats {
-		if isServed := countThrough(served.kept, one.came()-1) < countThrough(served.kept, one.came()); one.isNew && !isServed {
-			moved = moved.Add(sample.Span{From: one.came() - 1, To: one.came()})
+		alone := max(one.came(), one.woke())
+		if isServed := countThrough(served.kept, alone-1) < countThrough(served.kept, alone); one.isNew && !isServed {
+			moved = moved.Add(sample.Span{From: alone - 1, To: alone})
 		}
 	}
 	return served, moved
@@ -368,7 +373,7 @@ func (g *group) retimedBy(e *log.Entry, window sample.Span, had int) (span sampl
 			switch {
 			case isOvertaken, isOwn && (one.rival != nil || j > 0 && r.repeats[j-1].rival != nil), isOwn && hasChanged && !one.isOfThePresent(): // A change may belong before a sample that lies beyond the window.
 				return sample.Span{From: e.Span.From, To: sample.Forever}
-			case isDated && one.isNew && one.at > window.To:
+			case isOwn && one.unread != 0 && one.isNew, isDated && one.isNew && one.at > window.To:
 				span = span.Hull(sample.Span{From: e.Span.From, To: sample.Forever})
 			case (isOwn || isDated) && one.at > window.To:
 				span = span.Hull(sample.Span{From: one.at - records.OnTime, To: sample.Forever})

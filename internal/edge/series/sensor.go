@@ -21,6 +21,8 @@ type logged struct {
 	nudge int32
 	// opens says that its message has an earlier time of its sensor just before it.
 	opens bool
+	// unread is for how many milliseconds after that arrival a change may still have been to come. See unread.go.
+	unread int32
 }
 
 // at is the farm time at which the sample is served.

@@ -22,6 +22,9 @@ func (g *group) addStall(l logged) {
 		g.stalls = map[log.ID]sample.Span{}
 	}
 	g.stalls[l.entry] = sample.Span{From: l.Time, To: l.Time + sample.Time(l.Value)}
+	if g.shape.OnChange && int(l.Sensor) < len(g.sensors) {
+		g.sensors[l.Sensor].noteUnread(&l, g.stalls[l.entry].To)
+	}
 }
 
 // noteTiming takes what dating has said of an entry's samples.

@@ -5,6 +5,7 @@ import (
 
 	"github.com/windsnap/windsnap/internal/catalog"
 	"github.com/windsnap/windsnap/internal/edge/ingest"
+	"github.com/windsnap/windsnap/internal/edge/lastvalue"
 	"github.com/windsnap/windsnap/internal/edge/log"
 	"github.com/windsnap/windsnap/internal/edge/series"
 	"github.com/windsnap/windsnap/internal/sample"
@@ -74,6 +75,20 @@ func (w *Write) backdate(e *log.Entry) {
 // CameAt returns when a message came, as near to its own time as is possible.
 func (w *Write) CameAt(sent sample.Time) sample.Time { return min(max(sent, w.Came), w.Arrived) }
 
+// sentOnWaking returns a time before which a change that is read on waking can't have been sent.
+// If that is from before the stall, it says beside the change that it may have come at any moment of that.
+func (w *Write) sentOnWaking(p *Part, kind sample.KindID, r *series.Reading) sample.Time {
+	after, isDated := r.Sent()
+	isShown := r.Traits&lastvalue.ByMessage != 0 || w.signsOf(p, r.Source).To != 0 // Else its date is a guess from earlier writes.
+	if sent := r.Farm() + after; isDated && (sent <= w.Came || isShown && sent <= w.woke) {
+		return sent
+	}
+	if r.IsGatewaysChange() && r.Farm() < w.Came {
+		w.noteStall(p, catalog.Sensor{Kind: kind, Index: int(r.Sensor)}, r.Farm())
+	}
+	return r.Farm()
+}
+
 // changesCame returns when a part's changes came, which orders those that share a time. The caller holds t.mu.
 func (t *turbine) changesCame(w *Write, p *Part, onChange []sample.KindID) sample.Time {
 	if w.Came == w.Arrived || w.Arrived-w.woke > onWaking {
@@ -86,7 +101,7 @@ func (t *turbine) changesCame(w *Write, p *Part, onChange []sample.KindID) sampl
 			case r.Farm() > w.woke: // It was not yet sent when the stall ended.
 				t.staleCame = max(t.staleCame, w.Arrived)
 			default:
-				t.staleCame = max(t.staleCame, w.CameAt(r.Farm()))
+				t.staleCame = max(t.staleCame, w.CameAt(w.sentOnWaking(p, kind, &r)))
 			}
 		}
 	}
