@@ -8,11 +8,12 @@
 2. An edge that is alone logs each resend. Any copy broke a read's chain, and all copies were then unpacked and sorted.
 3. Where sensors have their own times, a read of batches had a run for each sensor and message. Each task parsed and queued them all, at 170 bytes each: that was `inlet.push`.
 4. The rule of silence, as in [brink-2](brink-2.md). It fetched nine tenths of all the bytes.
+5. A source that slips ever further behind is never quiet, so its frontier was not parked. Each of its messages was late input, and had every rule read its warm-up again. That showed when a run's gateways were starved.
 
-**Fix.** A run keeps the leg that it is on, and the oldest of the others make room. With no room, a leg has only what was asked. A chain passes over late copies of its own samples (`edge/series/repeated.go`). A read of batches joins each sensor's runs (`sample/weave.go`).
+**Fix.** A run keeps the leg that it is on, and the oldest of the others make room. With no room, a leg has only what was asked. A chain passes over late copies of its own samples (`edge/series/repeated.go`). A read of batches joins each sensor's runs (`sample/weave.go`). A frontier is parked for a source that is behind, too.
 
 A test of the second found that late samples just before a chain stayed `unverified`, though the chain proved them. They are now read with the time that follows.
 
-**Tests.** `TestALongReadFetchesEachSampleOnceThoughNoLegCanBeKept`, `TestAReadUnpacksNoResends`, `TestAChainWithResendsGivesWhatAGroupWould` and `TestALongReadOfBatchesHasOneRunForEachSensorThatHasItsOwnTimes`.
+**Tests.** `TestALongReadFetchesEachSampleOnceThoughNoLegCanBeKept`, `TestASourceThatSlipsEverFurtherBehindHasNoTaskReviewedThatCanWait`, `TestAReadUnpacksNoResends`, `TestAChainWithResendsGivesWhatAGroupWould` and `TestALongReadOfBatchesHasOneRunForEachSensorThatHasItsOwnTimes`.
 
 **Left.** Each new owner of a task reads the outage again, and each edge that returns makes new owners. After a restart every read also has the other edges load their copies, only to find them the same. A review reads its rule's whole warm-up, however short the late span.

@@ -30,10 +30,11 @@ type Parked struct {
 	hasGivenUp bool
 }
 
-// Park returns nil unless the next Take with goOn would go on without a source that is quiet, or that the farm has yet to read.
+// Park returns nil unless the next Take with goOn would go on without a source that is quiet or behind, or that the farm has yet to read.
 func (f *Feed) Park(now sample.Time, isUnread bool) *Parked {
 	isQuiet := f.pauses.last != 0 && now-f.pauses.last >= quietAfter
-	if !isQuiet && !isUnread || f.byClock(now) <= max(f.through, f.whole(now, now-fillsWithin)) {
+	isBehind := f.clock.newest != 0 && f.clock.newest < f.byClock(now) // It may be sending, ever later.
+	if !isQuiet && !isBehind && !isUnread || f.byClock(now) <= max(f.through, f.whole(now, now-fillsWithin)) {
 		return nil
 	}
 	return &Parked{feed: f.clone()}

@@ -6,7 +6,7 @@ import (
 	"github.com/windsnap/windsnap/internal/sample"
 )
 
-// When a source goes quiet, its channel gets a second frontier, which stays where the samples end.
+// When a source goes quiet or falls behind, its channel gets a second frontier, which stays where the samples end.
 //
 //	ahead   ==========..........................>   for records, and tasks that go on by the clock
 //	parked  ==========|  [backlog]=====>            for tasks that wait
