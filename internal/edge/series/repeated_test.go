@@ -2,6 +2,7 @@ package series
 
 import (
 	"math/rand/v2"
+	"runtime"
 	"slices"
 	"testing"
 
@@ -75,6 +76,13 @@ func TestAChainWithResendsGivesWhatAGroupWould(t *testing.T) {
 	}
 }
 
+// bytesWithNoRooms is allocs.Bytes, whatever buffers earlier reads have left. It takes two collections to empty a pool.
+func bytesWithNoRooms(f func()) uint64 {
+	runtime.GC()
+	runtime.GC()
+	return allocs.Bytes(f)
+}
+
 func TestAReadUnpacksNoResends(t *testing.T) {
 	cost := func(copies sample.Time) uint64 {
 		s := story{shape: Shape{Kind: kind, Sensors: 20, Period: 100 * ms}}
@@ -83,7 +91,7 @@ func TestAReadUnpacksNoResends(t *testing.T) {
 				s.sendRows(sample.Hour+n*second+row*ms, row, row+100+n, func(sample.Time) float64 { return 1 })
 			}
 		}
-		return allocs.Bytes(func() { s.read(between(10*second, 90*second)) })
+		return bytesWithNoRooms(func() { s.read(between(10*second, 90*second)) })
 	}
 	if few, many := cost(3), cost(30); many > 2*few {
 		t.Errorf("it takes %d bytes, and %d with ten times the copies", few, many)

@@ -4,7 +4,6 @@ import (
 	"slices"
 	"testing"
 
-	"github.com/windsnap/windsnap/internal/base/allocs"
 	"github.com/windsnap/windsnap/internal/edge/log"
 	"github.com/windsnap/windsnap/internal/sample"
 )
@@ -45,7 +44,7 @@ func TestAReadUnpacksNothingOfABacklogThatWasOnlyHeardInIt(t *testing.T) {
 			s.send(second+n*10*ms, message...)
 		}
 		var got Stretch
-		bytes := allocs.Bytes(func() { got = s.read(between(0, 2*second)) })
+		bytes := bytesWithNoRooms(func() { got = s.read(between(0, 2*second)) })
 		if heard := tell(s.shape, got).Heard; len(heard[0]) != messages || len(heard[sensors-1]) != messages {
 			t.Errorf("its sensors were heard at %v", heard)
 		}
