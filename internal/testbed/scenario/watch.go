@@ -168,7 +168,7 @@ func (r *Run) allEnded(ctx context.Context, alerts []*record.Alert) bool {
 }
 
 // awaitsNothing reports whether a snapshot has all that can come, and one of its alerts' records does too.
-// That follows the snapshot by the pause between two revisions.
+// That follows the snapshot by the pause between two revisions, and may be in doubt of a backlog's times.
 func (r *Run) awaitsNothing(ctx context.Context, snapshotID, alertID string) bool {
 	mayCome := func(m api.Missing) bool { return m.Open && !r.neverComes(m) }
 	snapshot, err := r.HQ.Snapshot(ctx, snapshotID)
@@ -176,7 +176,7 @@ func (r *Run) awaitsNothing(ctx context.Context, snapshotID, alertID string) boo
 		return false
 	}
 	picture, err := r.HQ.Picture(ctx, alertID, 0)
-	return err == nil && !slices.ContainsFunc(picture.Missing, func(m api.Missing) bool { return m.Reason == "not_arrived" })
+	return err == nil && !slices.ContainsFunc(picture.Missing, func(m api.Missing) bool { return m.Reason == "not_arrived" || m.Reason == "not_dated" && m.Open })
 }
 
 // neverComes reports whether a missing span waits for a source that the story has switched off.
