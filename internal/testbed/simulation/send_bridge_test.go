@@ -230,3 +230,7 @@ func (w *sparkplugWire) hangUp() (again []*reading) {
 	}
 	return w.broker.hangUp()
 }
+
+func TestASwitchIsKnownThroughTheMovesOfABridgeThatRelaysNoCommands(t *testing.T) {
+	playBridges(t, firstOfFixedAliases+105, []kind{switches})
+}
