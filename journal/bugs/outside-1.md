@@ -11,3 +11,5 @@
 **Not chosen.** Other default topics: screens subscribe to these, brokers retain them, and a site may choose its own under `windsnap/`.
 
 **Test.** `TestWindsnapsOwnMessagesAreNoInput` failed before. `TestAGatewayMayUseTopicsLikeWindsnapsOwn` guards the other side.
+
+**What failed.** An independent test of the fix found that states under `windsnap/events` were held against an event's keys, and that a gateway's event with an `id` and a `text` passed for windsnap's. A state's topic now comes first, and more keys are wanted. Both tests have those cases.

@@ -11,4 +11,4 @@ A queue of over 65,535 has the greeting's ids too, and is told by that.
 
 **Test.** `TestARetainedValueIsNewOnceItsBridgeHasSentALiveOne` failed before.
 
-**Left.** QoS 0 has no ids. Without the manual's `upgrade_outgoing_qos`, traffic that is all at QoS 0 still needs the pause.
+**At QoS 0** there are no ids, and a test of the fix showed the loss there again. Mosquitto's replays then overtake its queue, so a topic that first comes after any other sort of message is new. `TestARetainedValueAtQoS0IsNewIfTheReplaysHadNoneOfItsTopic` has that.

@@ -10,6 +10,7 @@
 
 **What failed.** Vouching at once for messages with no timestamps. A full queue's gap comes later, and could not be dated back into the move. Two existing tests showed that.
 And looking in the logs under the node's lock, which held up its live messages, and hung seed 978000105.
+An independent test of the fix found that a device which is born again in a move logged no numbers, so that the next move blinded it. It now does.
 
 **Test.** `TestASwitchIsKnownWithNoBirthIfTheNumbersGoOn` failed before. So did 12 of the 16 seeds from 978000101 on, with `-draw switches`.
 

@@ -31,6 +31,8 @@ type opening struct {
 	isOver bool
 	// isLive says that a fresh message has come that is not of that row. No fresh one is a replay from then on.
 	isLive bool
+	// isPassed says that any message has come that is not of that row. At QoS 0 the row overtakes the queue, so it has then had each of its topics.
+	isPassed bool
 	// greeted is the id of the first packet that only a new connection has, newest that of the last fresh one, and queued of the last other.
 	greeted, newest, queued uint16
 	isFresh                 bool // The packet in hand is.
@@ -47,6 +49,7 @@ type retained struct {
 // note takes each packet.
 func (o *opening) note(p *packet) {
 	const mostSkipped = 1024
+	o.isPassed = o.isPassed || o.greeted != 0 && p.typ == v5.PUBLISH && !p.retain && !p.resent
 	if o.isFresh = false; p.id == 0 || p.resent || p.typ == v5.PUBREL {
 		return
 	}
@@ -82,8 +85,9 @@ func (s *session) mayBeReplay(p *packet) bool {
 	topic, payload := ingest.NoteKey(p.topic), crc32.ChecksumIEEE(p.payload)
 	first, isSeen := o.topics[topic]
 	if !isSeen {
-		first.payload = payload
+		first.payload, first.isReplaced = payload, p.qos == 0 && o.isPassed
 	}
+	o.isPassed = o.isPassed || o.greeted != 0 && isSeen && p.qos == 0
 	isFresh := o.isFresh || p.qos == 0 && s.came-s.connected > openingPause
 	if o.isFresh && first.isPast {
 		o.noteLive()

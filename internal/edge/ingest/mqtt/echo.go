@@ -2,6 +2,7 @@ package mqtt
 
 import (
 	"regexp"
+	"slices"
 	"strings"
 
 	"github.com/buger/jsonparser"
@@ -16,18 +17,23 @@ var stateTopic = regexp.MustCompile(`(^|/)farms/\d+(/turbines/\d+)?$`)
 
 // isEcho reports whether a message is windsnap's own. It takes what follows the topic's first level.
 func isEcho(w *field.Write, topic string, payload []byte) bool {
-	hasText := func(key string) bool {
-		_, kind, _, _ := jsonparser.Get(payload, key)
-		return kind == jsonparser.String
+	has := func(want jsonparser.ValueType, keys ...string) bool {
+		return !slices.ContainsFunc(keys, func(key string) bool {
+			_, kind, _, _ := jsonparser.Get(payload, key)
+			return kind != want
+		})
 	}
 	switch {
 	case topic == "status" || strings.HasSuffix(topic, "/status"):
 		first, _, _ := strings.Cut(topic, "/")
 		_, isTurbine := w.TurbineNumber(first)
 		return !isTurbine && (string(payload) == "online" || string(payload) == "offline")
+	case strings.Contains(topic, "farms/") && stateTopic.MatchString(topic):
+		return has(jsonparser.String, "state", "watched") && has(jsonparser.Number, "farm", "unacked", "shelved")
 	case strings.Contains(topic, "events/"):
 		event, _ := jsonparser.GetUnsafeString(payload, "event")
-		return strings.HasSuffix(topic, "events/"+event) && hasText("id") && hasText("text")
+		return strings.HasSuffix(topic, "events/"+event) && has(jsonparser.String, "id", "text", "link") && has(jsonparser.Number, "count") &&
+			(has(jsonparser.Array, "alerts") || has(jsonparser.Null, "alerts"))
 	}
-	return strings.Contains(topic, "farms/") && stateTopic.MatchString(topic) && hasText("state") && hasText("watched")
+	return false
 }

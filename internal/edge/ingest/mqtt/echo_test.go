@@ -16,7 +16,7 @@ func TestWindsnapsOwnMessagesAreNoInput(t *testing.T) {
 		must(t, err)
 		return text
 	}
-	for _, prefix := range []string{"windsnap/hq", "windsnap/farm-1", "windsnap/site/board", "windsnap"} {
+	for _, prefix := range []string{"windsnap/hq", "windsnap/farm-1", "windsnap/site/board", "windsnap/events", "windsnap"} {
 		onBench(t, func(b *bench) {
 			cat := catalog.Reference(1, 2)
 			cat.Version++
@@ -48,7 +48,7 @@ func TestAGatewayMayUseTopicsLikeWindsnapsOwn(t *testing.T) {
 	onBench(t, func(b *bench) {
 		b.deliver(packet{topic: "windsnap/farms/1/turbines/1", payload: []byte(`{"turbine":1,"state":"ok","power":1}`)})
 		time.Sleep(time.Second)
-		b.deliver(packet{topic: "windsnap/events/trip", payload: []byte(`{"turbine":1,"event":"trip","power":2}`)})
+		b.deliver(packet{topic: "windsnap/events/trip", payload: []byte(`{"turbine":1,"event":"trip","id":"e-1","text":"Trip","power":2}`)})
 		checkValues(t, b.farm.Points(1, power, 0), 1, 2)
 		if b.deliver(packet{topic: "windsnap/1/status", payload: []byte("offline")}) == 0 {
 			t.Error("a turbine's status is passed over")

@@ -23,7 +23,7 @@ func (id *nodeID) legsKey(w *field.Write) uint64 { return w.NodeKey(id.name() + 
 func (n *edgeNode) parkBirth(w *field.Write, m *incoming, isRelayed bool) {
 	source := n.source(m.Device)
 	b := parkedBirth{Slip: m.slip, Payload: m.payload, BdSeq: n.bdSeq, Before: w.Declared(source), Digest: w.DeclaredDigest(source), IsRelayed: isRelayed}
-	if b.Implied = n.definitions.imply(&m.message); b.Before == nil {
+	if b.Implied = n.impliedIn(w, &m.message); b.Before == nil {
 		if last := n.rostered(w, m.Device); last != nil {
 			b.Before = last.summary(w, w.KnownTurbine(last.turbine), noBdSeq)
 		} else {

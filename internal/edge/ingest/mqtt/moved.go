@@ -208,7 +208,7 @@ func (n *edgeNode) carryOn(h hand, m *incoming, d *device) {
 	if from := n.resentFrom(h, m); from != nil {
 		d.carry(h, from)
 	}
-	if n.numbers == nil && h.isRelayed && n.born {
+	if n.numbers == nil && h.isRelayed && (n.born || n.goingOn.from != nil) {
 		n.findNumbers(h, d)
 	}
 }

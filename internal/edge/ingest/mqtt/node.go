@@ -146,7 +146,7 @@ func (n *edgeNode) beBorn(h hand, l *link, m *incoming) {
 	}
 	n.born, n.birth, n.bdSeq, n.needed, n.skipped, n.isElsewhere, l.counts = true, m.slip, m.BdSeq, false, false, false, true
 	n.handover, n.numbers, n.doubted = n.handOver(h.w), nil, 0
-	n.definitions = definitionsIn(&m.message)
+	n.define(h.w, &m.message)
 	n.noteNewest(h, m)
 	n.readBirth(h, m)
 	n.logNumber(h, m)
@@ -265,7 +265,7 @@ func (n *edgeNode) readBirth(h hand, m *incoming) {
 		n.noteBreak(m.Device)
 		h.w.Malformed(h.place, err)
 	}
-	d.imply(n.definitions.imply(&m.message))
+	d.imply(n.impliedIn(h.w, &m.message))
 	n.weighBirth(h, m, d)
 	got := n.read(h, m, d, reading{isConfirmed: true, isBirth: true})
 	n.judgeTail(h, m.Device, d)

@@ -42,3 +42,20 @@ func TestARetainedValueIsNewOnceItsBridgeHasSentALiveOne(t *testing.T) {
 		})
 	}
 }
+
+func TestARetainedValueAtQoS0IsNewIfTheReplaysHadNoneOfItsTopic(t *testing.T) {
+	for _, isRetained := range []bool{false, true} {
+		withWills(t, func(b *bench) {
+			b.declare(api.RetainedOld)
+			b.bridgeMoves()
+			replay := packet{topic: "windsnap/1/power", payload: []byte("120"), retain: true}
+			b.deliver(replay)
+			for range 2 {
+				b.deliver(packet{topic: "windsnap/2/wind_speed", payload: []byte("5"), retain: isRetained})
+			}
+			b.deliver(replay) // It had queued this copy.
+			b.deliver(packet{topic: "windsnap/1/stop_command", payload: []byte("1"), retain: true})
+			b.expectSamples("; 1")
+		})
+	}
+}

@@ -404,7 +404,7 @@ func (m *metric) value() (float64, error) {
 		return float64(int32(m.bits)), nil
 	case m.datatype == typeInt64:
 		return field.Exact(int64(m.bits))
-	case m.datatype == 0 && mayBeNegative(m.bits):
+	case m.datatype == 0 && m.mayBeNegative():
 		return 0, errNoType
 	}
 	return field.Exact(m.bits)

@@ -5,6 +5,9 @@ import (
 	"errors"
 
 	"google.golang.org/protobuf/encoding/protowire"
+
+	"github.com/windsnap/windsnap/internal/edge/ingest/field"
+	"github.com/windsnap/windsnap/internal/snapshot/records"
 )
 
 // A signed number travels in an unsigned field, so it can't be read without its type. Some nodes give a template's members theirs only
@@ -13,10 +16,34 @@ import (
 var errNoType = errors.New("its birth gives it no data type, so this value may be a negative one: give it one")
 
 // mayBeNegative reports whether a whole number has the top bit of a signed type as its highest.
-func mayBeNegative(bits uint64) bool { return bits>>7 == 1 || bits>>15 == 1 || bits>>31 == 1 }
+// Release 0.6.0 kept no definitions, so a member's may have a type that the farm lacks. It read the smaller ones, and they are still read.
+func (m *metric) mayBeNegative() bool {
+	return m.bits>>31 == 1 || m.parent == nil && (m.bits>>7 == 1 || m.bits>>15 == 1)
+}
 
 // definitions has, by template, the types of its members.
 type definitions map[string]map[string]uint64
+
+func (id *nodeID) definitionsName() string { return "templates of " + id.name() }
+
+// define takes an NBIRTH. A device may be born again at an edge that has not had that, so the ledger has its definitions too.
+func (n *edgeNode) define(w *field.Write, birth *message) {
+	var note []byte
+	if n.definitions = definitionsIn(birth); len(n.definitions) > 0 {
+		note = records.Pack(n.definitions)
+	}
+	w.Declare(n.definitionsName(), note)
+}
+
+// impliedIn returns the types that a birth leaves to its node's definitions.
+func (n *edgeNode) impliedIn(w *field.Write, birth *message) map[string]uint64 {
+	if n.born {
+		return n.definitions.imply(birth)
+	}
+	var noted definitions
+	_ = records.Unmarshal(w.Declared(n.definitionsName()), &noted) // With no note, it has none.
+	return noted.imply(birth)
+}
 
 func definitionsIn(birth *message) definitions {
 	all := definitions{}

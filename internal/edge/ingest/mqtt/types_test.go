@@ -41,7 +41,17 @@ func TestATemplatesMemberHasTheTypeOfItsDefinition(t *testing.T) {
 		b.farm.Record.Store(&field.Gateway{Aliases: api.AliasesFixed})
 		b.comeBack(0)
 		send("DDATA", "/T1", drive("", 1<<16-5))
-		checkValues(t, b.farm.Points(1, power, 0), -1, -2, -3, -4, -5)
+		send("DBIRTH", "/T1", drive("Drive", -6)) // This edge has had no NBIRTH.
+		checkValues(t, b.farm.Points(1, power, 0), -1, -2, -3, -4, -5, -6)
+	})
+}
+
+// So it is after an upgrade from release 0.6.0.
+func TestAMembersUsualValueIsReadThoughItsDefinitionIsNotKnown(t *testing.T) {
+	onBench(t, func(b *bench) {
+		b.tag("Drive/W", power)
+		b.node("NBIRTH", 0, template("Drive", 5, intMember("W", 0, 130)))
+		checkValues(t, b.farm.Points(1, power, 0), 130)
 	})
 }
 

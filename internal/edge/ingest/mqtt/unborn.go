@@ -74,8 +74,10 @@ func (n *edgeNode) goOn(h hand) {
 			}
 			last, isFinal = n.tableToGoOn(h, name, trust)
 		}
-		if last != nil {
+		if d := n.devices[name]; last != nil {
 			n.goOnWith(h, name, last)
+		} else if d != nil && d.born && h.w.KnownTurbine(d.turbine) != nil {
+			n.beginNumbers(h, d)
 		}
 		if isFinal {
 			g.weighed[name] = trust
@@ -118,10 +120,16 @@ func (n *edgeNode) goOnWith(h hand, name string, last *device) {
 	d := n.devices[name]
 	d.last, d.goesOn = last, true
 	n.vouch(h, d, n.goingOn.from)
-	if n.numbers == nil {
-		if n.findNumbers(h, last); n.numbers != nil {
-			h.w.AddNumber(n.numbers, n.number(uint8(n.order.newest), n.order.hashes[n.order.newest%remembered]))
-		}
+	n.beginNumbers(h, last)
+}
+
+// beginNumbers has them logged from the newest on, for the next move.
+func (n *edgeNode) beginNumbers(h hand, d *device) {
+	if n.numbers != nil {
+		return
+	}
+	if n.findNumbers(h, d); n.numbers != nil {
+		h.w.AddNumber(n.numbers, n.number(uint8(n.order.newest), n.order.hashes[n.order.newest%remembered]))
 	}
 }
 

@@ -1,9 +1,12 @@
 package mqtt
 
 import (
+	"errors"
 	"strings"
 	"testing"
 	"time"
+
+	"github.com/eclipse/paho.golang/packets"
 
 	"github.com/windsnap/windsnap/api"
 	"github.com/windsnap/windsnap/internal/edge/ingest/field"
@@ -30,6 +33,10 @@ func (u *unasked) publish(list ...packet) {
 		u.deliver(u.last)
 		time.Sleep(10 * time.Millisecond)
 	}
+}
+
+func (u *unasked) firstsBirth() packet {
+	return u.message("DBIRTH", "/T1", appendMetric(nil, "stop command", 11, nowMillis(), 0))
 }
 
 func (u *unasked) connect() {
@@ -81,6 +88,21 @@ func (u *unasked) playAlone(step string) {
 		u.publish(u.data(1, 0, true))
 	case "death":
 		u.publish(u.message("DDEATH", "/T1"))
+	case "its birth":
+		u.publish(u.firstsBirth())
+	case "move and deaths", "move and its birth":
+		u.playAlone("move")
+		queue := []packet{u.message("DDEATH", "/T2"), u.message("DDEATH", "/T1")}
+		if step == "move and its birth" {
+			queue = append(queue, u.firstsBirth())
+		}
+		w, err := u.inputs.NewWrite(protocol, u.who) // They come before the clerk has looked.
+		must(u, err)
+		for i := range queue {
+			queue[i].typ = packets.PUBLISH
+		}
+		_, err = u.handle(w, queue)
+		must(u, errors.Join(err, w.Start(u.Context())()))
 	case "fixed":
 		u.record.Aliases = api.AliasesFixed
 		u.farm.Record.Store(new(u.record))
@@ -95,29 +117,31 @@ func (u *unasked) playAlone(step string) {
 // Each story gives what the first turbine's switch finally was 2 s into each step after the birth, and is at the end.
 func TestASwitchIsKnownWithNoBirthIfTheNumbersGoOn(t *testing.T) {
 	for story, want := range map[string]string{
-		"fixed, birth, move":                        "0 0",
-		"fixed, birth, kill":                        "0 0",
-		"fixed, birth, kill and resend":             "0 0",
-		"fixed, birth, kill, move, kill, change":    "0 0 0 1 1",
-		"fixed, birth, absence":                     "0 0",
-		"fixed, birth, kill, absence, kill":         "0 0 0 0",
-		"fixed, birth, move, birth, move":           "0 0 0 0",
-		"fixed, birth, twin, kill, move, kill":      "0 0 0 0 0",
-		"fixed, birth, lossy move":                  "? ?",
-		"fixed, birth, lossy move, move, absence":   "? ? ? ?",
-		"fixed, birth, move, lossy move":            "0 ? ?",
-		"fixed, birth, full queue":                  "? ?",
-		"fixed, birth, move, gap, move":             "0 ? ? ?",
-		"fixed, birth, death, move":                 "? ? ?",
-		"fixed, birth, move, death, move":           "0 ? ? ?",
-		"birth, move":                               "? ?",
-		"birth, move, fixed":                        "0 0 0",
-		"birth, kill, change, fixed":                "0 1 1 1",
-		"birth, lossy move, change, fixed":          "? 1 1 1",
-		"birth, lossy move, change, fixed, gap":     "? 1 1 ? ?",
-		"birth, lossy move, change, gap, fixed":     "? ? ? ? ?",
-		"birth, lossy move, change, death, fixed":   "? ? ? ? ?",
-		"birth, kill, change, fixed, kill, absence": "0 1 1 1 1 1",
+		"fixed, birth, move":                             "0 0",
+		"fixed, birth, kill":                             "0 0",
+		"fixed, birth, kill and resend":                  "0 0",
+		"fixed, birth, kill, move, kill, change":         "0 0 0 1 1",
+		"fixed, birth, absence":                          "0 0",
+		"fixed, birth, kill, absence, kill":              "0 0 0 0",
+		"fixed, birth, move, birth, move":                "0 0 0 0",
+		"fixed, birth, twin, kill, move, kill":           "0 0 0 0 0",
+		"fixed, birth, move and its birth, kill":         "? 0 0",
+		"fixed, birth, move and deaths, its birth, kill": "? 0 0 0",
+		"fixed, birth, lossy move":                       "? ?",
+		"fixed, birth, lossy move, move, absence":        "? ? ? ?",
+		"fixed, birth, move, lossy move":                 "0 ? ?",
+		"fixed, birth, full queue":                       "? ?",
+		"fixed, birth, move, gap, move":                  "0 ? ? ?",
+		"fixed, birth, death, move":                      "? ? ?",
+		"fixed, birth, move, death, move":                "0 ? ? ?",
+		"birth, move":                                    "? ?",
+		"birth, move, fixed":                             "0 0 0",
+		"birth, kill, change, fixed":                     "0 1 1 1",
+		"birth, lossy move, change, fixed":               "? 1 1 1",
+		"birth, lossy move, change, fixed, gap":          "? 1 1 ? ?",
+		"birth, lossy move, change, gap, fixed":          "? ? ? ? ?",
+		"birth, lossy move, change, death, fixed":        "? ? ? ? ?",
+		"birth, kill, change, fixed, kill, absence":      "0 1 1 1 1 1",
 	} {
 		t.Run(story, func(t *testing.T) {
 			onBench(t, func(b *bench) {
