@@ -225,7 +225,7 @@ func (l *edgeLink) survey(ctx context.Context, first clockReading) sample.Time {
 		all = append(all, <-readings)
 	}
 	believed := sample.Time(l.clock.ahead.Load())
-	if believed != 0 && 2*len(all) <= len(l.order) && !isAnyHealthy.Load() {
+	if believed != 0 && len(all) <= max(1, len(l.order)/2) && !isAnyHealthy.Load() {
 		return believed
 	} else if len(all) == 0 {
 		return first.ahead

@@ -10,6 +10,7 @@ import (
 
 // Farm time goes back when the edges' clocks were ahead, and are put right. No edge then takes a batch that was dated by those,
 // and none would until that time came. So what is not acknowledged is dated again, and the source goes on as after a reboot.
+// But the edges' clocks may as well have been set back wrongly, so that is done only if the source's own clock agrees with them now.
 
 // dating is how a batch got its farm times. skew is its source's time minus uptime.
 type dating struct{ offset, skew sample.Time }
@@ -33,6 +34,10 @@ func (p *Publisher) followSetBack() {
 	c.aim()
 	by := c.target - c.unbroken
 	if c.sealed == 0 || by >= -batchproto.MaxAhead {
+		return
+	}
+	if c.target != 0 {
+		c.target = c.unbroken
 		return
 	}
 	c.unbroken, c.sealed = c.target, p.link.queue.setBack(dating{c.target, c.skew}, c.sealed+by)

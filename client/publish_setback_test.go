@@ -176,3 +176,17 @@ func TestAnEdgeThatIsAloneMisleadsNobodyWithItsClock(t *testing.T) {
 		})
 	}
 }
+
+func TestARightClockDoesNotFollowEdgesThatAreSetBackWrongly(t *testing.T) {
+	for _, behind := range []time.Duration{time.Hour, 20 * time.Second} {
+		playClocks(t, 0, func(f *clockedFarm, p *probe) int {
+			f.holdsAcks.Store(true)
+			p.send(5 * time.Second)
+			f.ahead.Store(-int64(behind))
+			f.holdsAcks.Store(false)
+			p.send(15 * time.Second)
+			f.ahead.Store(0)
+			return 0
+		})
+	}
+}

@@ -11,6 +11,8 @@
 
 **Fix.** When farm time goes back by over 5 s, the client dates again what is not acknowledged, and connects anew. It asks the time as soon as any status disagrees. Edges that are too few and out of touch change no belief. A feed passes over batches that lie further ahead than any edge would take.
 
-**What is left.** What was acknowledged under the wrong clock keeps those times. A batch that was logged as the clock changed, and not yet acknowledged, is kept at both times.
+**The first fix broke another case,** which an independent test of it found. Edges that came up an hour behind were followed too, and a right backlog was dated again for good. The client now goes back only if its own clock agrees with the edges' new time: `TestARightClockDoesNotFollowEdgesThatAreSetBackWrongly`.
+
+**What is left.** A source whose own clock is wrong too keeps its offset, and is refused until it is restarted. What was acknowledged under the wrong clock keeps those times. A batch that was logged as the clock changed, and not yet acknowledged, is kept at both times.
 
 **Tests.** `TestASourceGoesOnWhenTheEdgesClocksArePutRight` and the two after it, and `TestAFeedPassesOverBatchesFromBeforeTheClocksWerePutRight`. All fail without the fix. The finder's three stories pass on real processes.
