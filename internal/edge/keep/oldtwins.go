@@ -48,7 +48,7 @@ func (k *Keeper) withOldCopiesUnheard(u *unremembered, table *route.Table, e *lo
 		if other.Flags&log.Void != 0 { // Samples are being moved, and dating must see each as it came.
 			return e
 		}
-		if other.Flags == 0 && other.ID != e.ID { // A taker offers an entry again when its lane moves.
+		if other.Flags == 0 && other.ID.Whole() != e.ID { // A taker offers an entry again when its lane moves.
 			earlier = append(earlier, &other)
 		}
 	}

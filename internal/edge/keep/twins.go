@@ -77,6 +77,9 @@ func (k *Keeper) holdTwin(e *log.Entry, h *held) {
 	if rest != nil {
 		table := k.table.Load()
 		rest = new(*k.withOldCopiesUnheard(&f.others, table, rest)) // Its ticket may be this edge's own.
+		if !series.Repeats(rest, e) {
+			rest.ID = e.ID.OfPart(rest.Data)
+		}
 		f.keepInOrder(rest)
 		own := h
 		if awaited != nil { // Its sender waits for those too.
