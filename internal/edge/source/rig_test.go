@@ -45,6 +45,7 @@ type farm struct {
 	pushes []series.Stretch
 	groups []sample.Group // Of each push so far.
 	marks  []seenMark
+	moved  []source.Frontier // By the pushes, without repeats.
 }
 
 // seenMark is a mark, and how far its channel's data had come before it.
@@ -130,6 +131,7 @@ func (f *farm) Push(_ string, p source.Push) {
 	f.mu.Lock()
 	defer f.mu.Unlock()
 	f.pushes, f.groups = append(f.pushes, p.Stretch), append(f.groups, p.Group)
+	f.moved = slices.Compact(append(f.moved, p.Frontier))
 }
 
 func (f *farm) Marker(m source.Marker) {
