@@ -54,7 +54,7 @@ func (k *Keeper) Keep(ctx context.Context, e log.Entry, kept func()) error {
 	if table == nil || len(table.Lanes[e.Turbine]) == 0 {
 		return ErrNotPlaced
 	}
-	e.ID = log.ID{Taker: k.Boot, Number: k.number.Add(1)}
+	e.ID = log.NewID(k.Boot, k.number.Add(1))
 	p := k.patienceOf(&e)
 	e.Unawaited = false
 	parts := byLane(table, &e)
