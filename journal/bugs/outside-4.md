@@ -6,14 +6,13 @@
 
 **Cause.** No Publish is sent while a Read waits, and the next Read followed within 1 s.
 
-**Fix.** A Read is given up after 0.6 s, and the session moves to a new channel, since a server may serve one request at a time on each. For 5 minutes, quiet nodes then get their samples from the server's having published no change, and are named.
+**It is open.** A node with `yes` or `no` under `on change` is never read that way. Asking again for a refused node is in the same loop.
 
-**Not chosen.** Reads on a second session. Small servers have room for few, and the other steady nodes would still be silent while the slow one was searched for.
+**What failed.** A Read was given up after 0.6 s, the session moved to a new channel, and for 5 minutes quiet nodes got samples from the server's having published no change. That passed the case, also with node-opcua, and was undone when an independent test found two new bugs in it:
 
-**Cost.** A new channel, and a delay of about 0.7 s, every 5 minutes while Reads are slow. The warning names all the quiet nodes, not just the slow one.
+- **gauge-1.** A dead device's server may publish nothing, and say so only in a slow Read. The node then had good samples for as long as it was dead, in complete records, and was never silent.
+- **gauge-2.** Some servers end a session with its connection. Both edges gave up their Reads at once, and lost 0.7 s of every sensor, and an alert.
 
-**What failed.** At 0.5 s it tied with a test whose Read takes just that long, and which is right to expect an answer.
+**Still to try.** Reads on a second session, in a goroutine of their own, always awaited. The slow node must be found and asked for apart, or the other steady nodes are silent with it. A server with no room for that session needs today's way.
 
-**What is left.** Asking again for a node that the server has refused also holds up notifications, if the server is slow over that. It has no limit, since such a node might then never be read.
-
-**Test.** `TestASlowReadHoldsUpNoNotificationAndSilencesNoSteadyNode`.
+**Test.** `TestKnownASlowReadHoldsUpNoNotification`, an expected failure.

@@ -3,7 +3,6 @@ package opcua
 import (
 	"context"
 	"slices"
-	"time"
 
 	"github.com/windsnap/windsnap/internal/edge/ingest/direct"
 )
@@ -19,8 +18,6 @@ type tenure struct {
 	// relayed has the messages that the next connection passes on. ended is closed when this one takes no more of either.
 	relayed chan direct.Message
 	ended   chan struct{}
-	// unaskedUntil outlasts a subscription, which giving up a Read may end. Its client's mutex guards it against the next connection.
-	unaskedUntil time.Time
 }
 
 // hold makes a connection its device's latest. It also returns the one before, if that has the same server.
@@ -35,7 +32,6 @@ func (c *Client) hold(d *direct.Device) (own, before *tenure) {
 	if before == nil || before.device.Address != d.Address || !slices.Equal(before.device.Certificates, d.Certificates) {
 		return own, nil
 	}
-	own.unaskedUntil = before.unaskedUntil
 	return own, before
 }
 

@@ -39,7 +39,6 @@ type item struct {
 	asked, steadyAt sample.Time
 	// overtaken is the time of the latest such sample that a change has come too late for, or zero.
 	overtaken sample.Time
-	isUnasked bool // It was last quiet while Reads were too slow.
 }
 
 func millis(t sample.Time) float64 { return float64(t) / float64(sample.Millisecond) }
@@ -185,7 +184,7 @@ func (it *item) refusal() string {
 
 // warnings says where the server gives less than it was asked for.
 func (sub *subscription) warnings() (list []string) {
-	var refused, slow, short, unusable, overtaken, unasked []string
+	var refused, slow, short, unusable, overtaken []string
 	for i := range sub.items {
 		it := &sub.items[i]
 		if it.isRefused() {
@@ -202,9 +201,6 @@ func (sub *subscription) warnings() (list []string) {
 		if it.overtaken != 0 {
 			overtaken = append(overtaken, it.Name)
 		}
-		if it.isUnasked && time.Now().Before(sub.unaskedUntil) {
-			unasked = append(unasked, it.Name)
-		}
 		if it.unusable != nil {
 			unusable = append(unusable, fmt.Sprintf("%s (%v)", it.Name, it.unusable))
 		}
@@ -219,7 +215,6 @@ func (sub *subscription) warnings() (list []string) {
 	add("The server queues fewer samples than was asked, so a short stall loses some", short)
 	add("These count as bad readings", unusable)
 	add("These are better with yes under 'on change': a change has come so late that samples of the old value were taken back", overtaken)
-	add("The server took over 0.6 s to read these, so for now each counts as steady until it publishes a change", unasked)
 	if refused != nil && sub.user.withheld != nil {
 		list = append(list, "The edge is anonymous there, since "+sub.user.withheld.Error()+".")
 	}

@@ -22,9 +22,6 @@ const (
 	// tickEvery is how often a slow server is asked to report its clock, under the client handle clockHandle.
 	tickEvery   = sample.Second / 2
 	clockHandle = math.MaxInt32 // node-opcua takes the highest for none.
-	// Notifications wait for a Read, which may wait for a device behind the server. So one is given up after readPatience.
-	// For unaskedFor from then on, the server's word is that it has published no change.
-	readPatience, unaskedFor = 600 * time.Millisecond, 5 * time.Minute
 )
 
 // learn takes an item's next reading, and when that was published. It dates a value that is back from a failure with the time of its last change.
@@ -113,31 +110,26 @@ func (sub *subscription) askForSteady(ctx context.Context) error {
 		}
 	}
 	began := time.Now()
-	isAsked := !began.Before(sub.unaskedUntil)
-	if isAsked && !sub.unaskedUntil.IsZero() {
-		sub.unaskedUntil, sub.isNews = time.Time{}, true
-	}
-	var results []*dataValue
-	if isAsked {
-		var err error
-		if results, err = sub.readValues(ctx, quiet); err != nil {
-			return err
+	results, err := inParts(quiet, func(sensors []int32) ([]*dataValue, error) {
+		request := &ua.ReadRequest{MaxAge: millis(sample.Second / 2), TimestampsToReturn: ua.TimestampsToReturnBoth}
+		for _, i := range sensors {
+			request.NodesToRead = append(request.NodesToRead, sub.items[i].request.ItemToMonitor)
 		}
-	}
-	// A slow server is asked less often. A longer pause would let the values go stale.
+		answer, err := ask[readResponse](ctx, sub.session, request)
+		return answer.Results, err
+	})
+	// Notifications wait meanwhile, so a slow server is asked less often. A longer pause would let the values go stale.
 	took := time.Since(began)
 	sub.steadyAfter = time.Now().Add(min(10*took, time.Second))
-	for at, sensor := range quiet {
-		it := &sub.items[sensor]
-		known, isSame := it.asked-series.Timely, !isAsked
-		if at < len(results) {
-			v := valueOf((*ua.DataValue)(results[at]), 0)
-			// Many servers give the time of the last change here too, or none.
-			known = min(max(timeOf(results[at].ServerTimestamp, 0), known), it.asked+sample.Time(took))
-			isSame = it.last.Is(direct.Reading{Time: it.last.Time, Value: v.number, Quality: v.status.Quality})
-		}
-		sub.isNews, it.isUnasked = sub.isNews || it.isUnasked == isAsked, !isAsked
-		if known -= it.behind; isSame && known > max(it.steadyAt, it.last.Time+it.step()/2) {
+	if err != nil && isChannels(err) && !errors.Is(err, errMiscounted) {
+		return err
+	}
+	for at, result := range results {
+		it, v := &sub.items[quiet[at]], valueOf((*ua.DataValue)(result), 0)
+		// Many servers give the time of the last change here too, or none.
+		known := min(max(timeOf(result.ServerTimestamp, 0), it.asked-series.Timely), it.asked+sample.Time(took)) - it.behind
+		r := direct.Reading{Time: it.last.Time, Value: v.number, Sensor: quiet[at], Status: v.status.OfValue(), Quality: v.status.Quality}
+		if r.Is(it.last) && known > max(it.steadyAt, it.last.Time+it.step()/2) {
 			sub.refill(it, known)
 			sub.fillQuiet(it, known)
 			sub.bridge(it, known)
@@ -149,30 +141,6 @@ func (sub *subscription) askForSteady(ctx context.Context) error {
 		sub.deliver(true)
 	}
 	return nil
-}
-
-// readValues gives none if the server refuses. Its error is one of the channel's: a server may answer nothing more there until a Read has ended.
-func (sub *subscription) readValues(ctx context.Context, sensors []int32) ([]*dataValue, error) {
-	patient, cancel := context.WithTimeout(ctx, readPatience)
-	defer cancel()
-	results, err := inParts(sensors, func(sensors []int32) ([]*dataValue, error) {
-		request := &ua.ReadRequest{MaxAge: millis(sample.Second / 2), TimestampsToReturn: ua.TimestampsToReturnBoth}
-		for _, i := range sensors {
-			request.NodesToRead = append(request.NodesToRead, sub.items[i].request.ItemToMonitor)
-		}
-		answer, err := ask[readResponse](patient, sub.session, request)
-		return answer.Results, err
-	})
-	if err == nil || !isChannels(err) || errors.Is(err, errMiscounted) {
-		return results, nil
-	}
-	if errors.Is(err, context.DeadlineExceeded) {
-		sub.unaskedUntil = time.Now().Add(unaskedFor)
-		for _, i := range sensors {
-			sub.items[i].asked = 0
-		}
-	}
-	return nil, err
 }
 
 // bridge adds a sample half way to one that is overdue. Around a change, asking begins late and ends early, and that wait is no gap.

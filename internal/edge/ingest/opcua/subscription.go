@@ -52,8 +52,6 @@ type subscription struct {
 	refusedFor time.Duration
 	// steadyAfter is when quiet nodes may next be asked for.
 	steadyAfter time.Time
-	// unaskedUntil is when that next takes a Read.
-	unaskedUntil time.Time
 	// brokenAt is the end of the last message that lacked something.
 	brokenAt sample.Time
 	// newest is the time of the latest change in the notification at hand. leastLag is the soonest after its time that any has been published.
@@ -86,16 +84,13 @@ func (c *Client) subscribe(ctx context.Context, line direct.Line, own, before *t
 	d, sub := own.device, before.yield(ctx)
 	start := func() error { return sub.adopt(ctx, d.Sensors, line, before) }
 	if sub == nil {
-		sub, start = &subscription{line: line, next: 1, isNews: true, unaskedUntil: own.unaskedUntil}, func() error { return sub.begin(ctx, d.Sensors) }
+		sub, start = &subscription{line: line, next: 1, isNews: true}, func() error { return sub.begin(ctx, d.Sensors) }
 		if sub.session, err = c.open(ctx, d.Address, d.Certificates); err != nil {
 			return err
 		}
 	}
 	defer func() {
 		if !errors.Is(err, errYielded) {
-			c.mu.Lock()
-			own.unaskedUntil = sub.unaskedUntil
-			c.mu.Unlock()
 			sub.close(ctx)
 		}
 	}()
