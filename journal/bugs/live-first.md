@@ -9,11 +9,13 @@ One that needed 20 ms to make and send a message never showed that. It got the s
 
 **Test.** `TestAGatewayThatSendsLiveSamplesFirstGetsToItsBacklog`. Before, it sent none of it.
 
+On real processes, 18 of 27 turbines were cut off for 90 s. 100 s after their return, 9 gateways were still behind without this fix and the one below, and 4 with both. Those are single runs on a crowded computer.
+
 **Cost.** Each entry of such a lane has its own frames and sync: for 30 s after any gap of over 5 s, and while its backlog lasts.
 
 **Wrong guess.** That the edges were short of processors, or that reviews took them. Their goroutines showed writes that waited, and logs and links that were idle.
 
-**Left.** A gateway whose round trip takes over its interval for other reasons still gains nothing. It needs a second connection.
+**Left.** A gateway whose round trip takes over its interval for other reasons still gains nothing. It needs a second connection. `long-backlog` has not been run to its end since.
 
 **Found on the way.** A message of a backlog was meant to leave each report-on-change kind one notice for each second that it has. One that went sensor by sensor across a second's end left two for each sensor, and carries and reports spent a fifth of the edges' time on those.
 It now leaves at most two for a second (`edge/ingest/field/replays.go`): `TestABacklogsMessageLeavesAFewNoticesHoweverManySensorsItHas`.
