@@ -1,0 +1,69 @@
+# Changed checks of 0.7.0
+
+A model that wrote none of these changes read them, from 23f15de6 to 41c48b99. It ran four small tests, once each. All else is from reading.
+
+`docs/promises.md` and `audit/` are unchanged.
+
+## The thirteen checks that a review of 0.6.0 found eased
+
+| Check | As strict as asked? | Today's code |
+|---|---|---|
+| 1. The tally of parked messages | Yes | The assertion holds at both paces, and [stale-tally](bugs/stale-tally.md) is mended |
+| 2. Seeds 74600319 and 6000827 | **In part** | Both are listed. [starved-step](bugs/starved-step.md) is not mended, so the first passes only by its order |
+| 3. A steady sensor's second run | Yes | It is excused only if no sensor of its gateway shows the step. The farm fails that: [steady-step](bugs/steady-step.md) |
+| 4. `not_dated` on real processes | **In part** | It wants a scripted fault and 20 s, but a breach counts as lateness, which CI passes. There a slow farm still earns its own excuse for 2 minutes |
+| 5. A far slow clock's doubt | Yes | 80 s and 20 s of proving, and only after waits for over a quarter of the first 40 s |
+| 6. Stamps that went back | Nearly | The network gives the arrival, and the gap must lie inside the span. But the span has grown: see below |
+| 7. The retry in `openSensors` | Yes | Only a farm's late answer is tried again |
+| 8. A takeover's reads, and a storm's recording | Yes | One test bounds the bytes, for 9 and 90 turbines. The other loads the live class, and has a control |
+| 9. Promise 7 on the real scheduler | **Not done** | CI plays none of `starved`, `slow-edge`, `long-backlog` and `site-failure`, nor the new `stages` and `after-overload`. Its real runs still pass over lateness |
+| 10. Draws that changed under their seeds | Yes | The old draws have ranges of their own. Three of seven listed seeds fail in the old world, and are not in CI: [seed-72011202](bugs/seed-72011202.md) |
+| 11. The headline | Yes | It is `all_lone`, and counts each alert from its true start |
+| 12. `--until-lone` | Yes | The figures give it, with the pictures left open. `performance.md` marks the older runs, which kept no count |
+| 13. `answers.txt` | **Not done** | The file is unchanged, CI doesn't compare it, and the journal has no comparison with it |
+
+## Looser
+
+| Test or check | What it now lets through | Smallest mend |
+|---|---|---|
+| `TestAStormsMarkersAreRepeatedInTurns` | **It was deleted** when a new test took its file's name (e82d11bf). Nothing else bounds the marks repeated in a second ([load-1](bugs/load-1.md)). It still passes | Put it back |
+| `TestOnlyAdminsGetWhatAReceiverSays` | **An error that quotes a webhook's secret address.** It looks only for the receiver's words. It is stricter about secrets in those words | Want the secret in neither text. That passes |
+| `checkUnread` | With no fault, it allowed no `unread`. It now allows one where no value was there to test, which is right. It also allows one near a sample that was late or in doubt, and any first span once eight are listed. It is stricter in wanting blank times listed, and in comparing the points in those spans | Want both ends of a joined span to have had no value |
+| `wentBackFrom` | Its span takes in the rest of a flush. A late message that is sent as the last is acknowledged extends it again, so it can last through a backlog. A gap wholly in that part now passes | Extend it only from a stamp that went back |
+| The steady sensor's story | As an expected failure it needs one message, on any of three protocols, so any other broken promise in it goes unseen. The move itself is right: the check got stricter, and the bug is a known issue | A plain copy that passes over that message |
+| CI's stories, in a fixed order | Every story is still played, with the same checks and two more. But only the quick tier and four seeds under the race detector still meet other orders, and nothing sweeps those. The review asked for both | Sweep with `-stories . -order 1000` before a release |
+
+## Eased with reason
+
+| Test or check | Why it may be |
+|---|---|
+| `endsBeforeItCounts` | A silence need not be raised if its gateway is back before it has counted afresh after a blackout. The manual says so, and a new test wants the longer ones |
+| A run's end waits for an open `not_dated` (a2aeb85e) | The run could end in the seconds before the farm's look. The record is still checked, though a slow look is only lateness, as in check 4 |
+| The time allowed after an `overload` | Only the new scenario has that fault |
+| `mesh/behind_test.go` | It allows 0.2 s where it was exact, since it now runs real meshes. Its rows are the same, and none is within that of another verdict |
+| `heldBack` | Each new line says why 0.6.0 loses nothing by it. Those reasons were not tried here |
+
+## As strict
+
+| Test or stand-in | Change |
+|---|---|
+| `TestInheritedCredentialsGuessNoAliasThatABirthSettles` | Its last message has a timestamp, and it wants the same. A new test wants the mark on one with none |
+| `TestNumbersOutOfTurnLoseNoDataAndMarkOnlyGuesses` | One row wants more marks, on the same samples, and still exactly. That is the manual's new rule, and it marks right values too |
+| `keep/cost_test.go` | An idle run's allocations, about 34, come off both the count and the budget. It has 55 of 66, where it had 85 of 100 |
+| `TestRemovingTakesAValueThatABadOneContradicts`, the handover's test, the command line's webhook test, `events.test.js` | They follow mended behaviour, and want as much of it |
+| `notify/board_test.go` | Its states last an hour, so that its counts stay exact. New tests have the expiry |
+| `edgetest`, the updater's edge, `memnet`, `known/cases/faults/ws.py`, the tests of `story` | They gain what the real parts or new stories need |
+| Tests in `client`, `series`, `source`, `influx` and `settings`, and `seeds_test.go` | Signatures and layout only. Each old range of seeds plays what it did |
+| The lists in `quick_test.go` | They add only new tests |
+
+## Stricter
+
+| Test or stand-in | Change |
+|---|---|
+| The expected failures of twin-switch and twin-old-copy | Three are plain tests now, with the same stories. A new one shows what is left of the second bug |
+| `GatherWhole` in `ingesttest` | It takes both results from one look, as the real sink does |
+| `hungup_linux_test.go` | The edge is busy for 12 s, from 2.5 |
+| The tests of releases, packages and pages | They fail if a process ends by itself |
+| 0.6.0's folders, ledgers and `released.txt` | They now come from that release itself, so one call counts as new |
+| `once_failed.txt` | Seven more seeds, and none fewer |
+| Figures, headroom, settings and the command line's tests | More cases |
