@@ -21,7 +21,7 @@
 //   - outage_alerts_s, caught_up_s: From the end of a farm's last outage, blackout or shortage of cores until it had
 //     shown every alert from before that, and until no gateway was over 3 s behind.
 //   - calm_again_s: From then until the edges stayed under 1.5 times the cores that they used before the trouble, in
-//     steps of 5 s. It is infinite if the run ended first.
+//     steps of 5 s. It is infinite if the run ended first, or the gateways never caught up.
 //   - taken_share, ration_used: The part of the starved minute's samples that was acknowledged within it, and the part
 //     of their ration that edges used.
 //   - edges_dropped: Edges that headquarters showed as not live at any time in the story.

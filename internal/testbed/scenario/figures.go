@@ -135,6 +135,9 @@ func (r *Run) figuresOf(readings []launch.Reading) (*Figures, error) {
 	f.MachineFigures = machineFigures(rec, r.Layout, readings)
 	f.RecoveryFigures = recoveryFigures(rec, model, alerts)
 	f.RationUsed, f.CalmAgain = rationUsed(rec, readings), calmAgain(rec, r.Layout, readings)
+	if f.CaughtUp == Never { // Edges that take no input may use little.
+		f.CalmAgain = Never
+	}
 	f.ReturnFigures = returnFigures(rec, r.Layout, alerts)
 	if len(rec.Rules) > 0 {
 		f.AddRules = round(rec.Rules[0].InForce.Sub(rec.Rules[0].Added).Seconds()) // All that come before the story come into force together.

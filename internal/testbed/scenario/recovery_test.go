@@ -105,6 +105,10 @@ func TestRecoveryCountsFromTheLastCausesEnd(t *testing.T) {
 		if f := must.Get((&Run{Record: rec, Layout: layout}).figuresOf(readings)); f.CaughtUp != 7 || f.CalmAgain != 15 {
 			t.Errorf("%s has %+v", name, f.RecoveryFigures)
 		}
+		rec.Generators["f1-sim-1"] = log[:60]
+		if f := must.Get((&Run{Record: rec, Layout: layout}).figuresOf(readings)); f.CalmAgain != Never {
+			t.Errorf("%s is calm again, though its gateways never caught up", name)
+		}
 		if rec.Ended = rec.Time(back + 12*second); calmAgain(rec, layout, readings) != Never {
 			t.Errorf("%s is calm again, in a run that ended before that", name)
 		}
