@@ -387,6 +387,7 @@ A review of 0.6.0 listed thirteen.
 | 5. A far slow clock's doubt | 100 s, and only if its gateway waited for over a quarter of the first 40 s |
 | 6. Stamps that went back | The gap must lie inside the span, which ends with the flush that went back. The logs only say which copy the farm took: the network says when it was read. A first try let an empty gap pass, since that lies inside anything |
 | 8. A storm's alerts before its recording | `TestAStormsPastIsRecordedOnlyAfterItsAlerts` loads the live class, and has a control |
+| 9. The real scheduler | Partly. CI plays `starved`, `slow-edge`, `site-failure` and `after-overload` small, and fails on all but lateness. `long-backlog` and `stages` [fail on crowded cores](stages-and-overload.md#the-small-sizes), so they are not in it |
 | 10. Draws that changed under their seeds | The old ones have ranges of their own, from 64,000,000 and 70,000,000. The second fails: [seed-72011202](bugs/seed-72011202.md) |
 | 11. The headline | It is `all_lone`, with held alerts counted from their true start. Their own row still counts from the gateway's leaving, as its goal does |
 | 12. `--until-lone` | The figures say so, with the count of pictures left open. `performance.md` marks the rows of such runs, which kept no count |
@@ -396,3 +397,5 @@ A review of 0.6.0 listed thirteen.
 CI plays the stories in a fixed order of goroutines. That adds the two checks which only such runs have. It no longer meets a bad order by chance, so other orders have to be swept.
 
 One allowance is new, for `stages`. Silence counts afresh after a blackout, so one whose gateway may be back before it has lasted long enough need not be raised. It could bear on a small `chaos` too, where the older check would have wanted an alert that the manual forbids. `TestASilenceThatOutlastsABlackoutInStagesIsDue` wants the longer ones.
+
+A scenario's run now also waits, within its overtime, for a record that is open as `not_dated`. It could end in the seconds before the farm had looked. How long the doubt lasted is still judged, as lateness.

@@ -144,6 +144,20 @@ func TestSmallScenarios(t *testing.T) {
 	}
 }
 
+// These hold the real scheduler to promise 7: the farm must come back by itself, with every alert right and every
+// picture whole, however late. Only two run at a time, so that they crowd no other test.
+func TestSmallFarmsRecover(t *testing.T) {
+	long(t)
+	for i, inTurn := range [][]string{{"starved", "slow-edge", "after-overload"}, {"site-failure"}} {
+		t.Run(fmt.Sprint(i+1), func(t *testing.T) {
+			t.Parallel()
+			for _, name := range inTurn {
+				t.Run(name, func(t *testing.T) { figures(start(t, "bench", name, "--small", "--json", "--dir", t.TempDir())) })
+			}
+		})
+	}
+}
+
 // Three loopback addresses stand in for three machines.
 func TestAScenarioOnNamedHosts(t *testing.T) {
 	long(t)
