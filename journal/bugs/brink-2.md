@@ -8,6 +8,8 @@ And turns bound only how much computes: a read that waited for a disk or an edge
 **Fix.** A read asks for the arrivals of its own span alone. The log abridges each of those to a sample a sensor as it loads them, and hearings are found apart from the samples (`edge/series/untimely.go`).
 A fetch also waits for room, in the order of turns: 64 MB a core for each class (`edge/sched/room.go`). It asks by the catalogue's rate, and is charged more if its entries prove larger.
 
+The same story now peaks at 1,440 MiB, with [brink-3](brink-3.md)'s fix. Without that it was 2,827.
+
 **Tests.** `TestAFetchOfHearingsHoldsNoMoreOfABacklogThatCameTenTimesAsFast`, `TestAReadUnpacksNothingOfABacklogThatWasOnlyHeardInIt`, `TestAbridgedEntriesAreHeardAsWholeOnesAre`, and `TestAnEdgeThatTakesOverReadsNoMoreAtOnceThanItHasRoomFor`, which bounds a takeover's bytes.
 
 **What failed.** An entry's header names only its kinds, so to learn its sensors its sections must still be gone through. With room to wait for, a review had its first turn long before its reads, and so took in nothing that was listed meanwhile. It now waits for room first.

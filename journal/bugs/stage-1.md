@@ -16,4 +16,6 @@ A test of the second found that late samples just before a chain stayed `unverif
 
 **Tests.** `TestALongReadFetchesEachSampleOnceThoughNoLegCanBeKept`, `TestASourceThatSlipsEverFurtherBehindHasNoTaskReviewedThatCanWait`, `TestAReadUnpacksNoResends`, `TestAChainWithResendsGivesWhatAGroupWould` and `TestALongReadOfBatchesHasOneRunForEachSensorThatHasItsOwnTimes`.
 
+**Mended only in part.** With nine turbines, three edges on three shared cores, and one run each, the work above a calm farm's fell from 103 to 86 processor seconds after 60 s. After 210 s it was 210, and 263 without the first, second and fifth fix. It has not been run at full size.
+
 **Left.** Each new owner of a task reads the outage again, and each edge that returns makes new owners. After a restart every read also has the other edges load their copies, only to find them the same. A review reads its rule's whole warm-up, however short the late span.
