@@ -11,7 +11,7 @@ This lists what an edge does because input is late, resent or in doubt. Paths ar
 |---|---|---|
 | A backlog's entries | One helping of each edge ahead of live samples (`ingest/gate.go`) | `TestBacklogsGetTheSpareCapacityAndNoMore` |
 | A backlog at QoS 0, which can't wait for a turn | About 200 kB/s for each connection, until its socket is empty | `TestABacklogAtQoS0IsTakenWithinASecond` |
-| New connections, and what they resend | While the edge owes answers, one for each time that the farm has worked off its queues (`ingest/door.go`). All may come in together when it has caught up | **`TestGatewaysThatResendAtQoS0PileUpNoWork`**. The batch and line servers share the door, and have none of their own |
+| New connections, and what they resend | While the edge owes answers for backlogs, one for each time that the farm has worked off its queues (`ingest/door.go`). All may come in together when it has caught up | **`TestGatewaysThatResendAtQoS0PileUpNoWork`**. The batch and line servers share the door, and have none of their own |
 | What a gateway sent before it left | A batch backlog is dropped, and so is a line write that waits for its turn. The rest is read, up to its socket's buffer. An offer that is already on its way is logged | `TestABacklogLeavesTheGateWithItsGateway` |
 | Offers that wait for an answer | A reminder, and no copy. Each costs the same however many wait | **`TestAnEntryCostsNoMoreWhenTenTimesAsManyWait`**, `TestResendsWaitForRoomInTheMesh` |
 | Quick answers while a backlog waits behind live samples | A sync for each entry, until that backlog has ended, or for 10 minutes after its last part (`keep/backlogs.go`) | `TestAGatewayThatSendsLiveSamplesFirstGetsToItsBacklog` |

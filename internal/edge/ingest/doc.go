@@ -23,8 +23,8 @@
 //     (edge/uplink/seams.go). If a connection breaks while the gate holds it back, the gap of what it still owed says so
 //     (edge/mesh/brokenoff.go).
 //  5. An edge that has far more of the backlogs than its fellows asks some of their gateways to go to those (spread.go).
-//  6. An edge owes answers when the farm takes over a second to work off what it has sent. New connections then come in one at a
-//     time, on every protocol, each when the farm has worked off all that went before (door.go).
+//  6. An edge owes answers when the farm takes over a second to work off what it has sent, with backlogs among that.
+//     New connections then come in one at a time, on every protocol, each when the farm has worked off all that went before (door.go).
 //
 // While it has two disks, an edge reads a batch gateway no further than 512 kB beyond its
 // acknowledgements, or up to 10 s of samples if the disks are slow. After each answer to a recall

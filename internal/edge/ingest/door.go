@@ -13,8 +13,9 @@ import (
 // If each new connection were served at once, late answers would make the work that keeps them late. So while the edge owes answers,
 // new connections come in one at a time, each when the farm has worked off all that went before. The later it is, the fewer it takes on.
 
-// owedAfter is how long the farm may take to work off what this edge has sent, before that owes answers.
-const owedAfter = time.Second
+// An edge owes answers if the farm takes over owedAfter to work off what it has sent, and it has lately taken leastOwed of backlogs.
+// All resends are backlogs. With fewer, it is some path or machine that is slow, and to keep gateways out would not help that.
+const owedAfter, leastOwed = time.Second, 2 * turnCost
 
 // door is where new connections wait. The gate's mutex guards it.
 type door struct {
@@ -23,6 +24,9 @@ type door struct {
 	// calls is when each call of workedOff began that is under way, in order. wasLate is of the last that has ended.
 	calls   []time.Time
 	wasLate bool
+	// taken is the cost of all backlogs so far. worked is that as of the start of the last two calls that were answered, in order.
+	taken   int
+	worked  [2]int
 	knocked time.Time // When a new connection last had such a call made.
 }
 
@@ -34,7 +38,7 @@ type newcomer struct {
 // workOff is workedOff, and notes how long that takes.
 func (g *Gate) workOff(ctx context.Context) {
 	g.mu.Lock()
-	began := time.Now()
+	began, taken := time.Now(), g.taken
 	g.calls = append(g.calls, began)
 	g.mu.Unlock()
 	g.workedOff(ctx)
@@ -42,7 +46,12 @@ func (g *Gate) workOff(ctx context.Context) {
 	defer g.mu.Unlock()
 	i := slices.Index(g.calls, began)
 	g.calls, g.wasLate = slices.Delete(g.calls, i, i+1), time.Since(began) > owedAfter
+	if ctx.Err() == nil && taken >= g.worked[1] {
+		g.worked = [2]int{g.worked[1], taken}
+	}
 }
+
+func (d *door) isLoaded() bool { return d.taken-d.worked[0] >= leastOwed }
 
 // TryAdmit is Admit for when that needs no wait, and reports whether it was so.
 func (g *Gate) TryAdmit() bool {
@@ -55,7 +64,7 @@ func (g *Gate) TryAdmit() bool {
 		g.knocked = time.Now()
 		chans.Signal(g.knock)
 	}
-	return len(g.outside) == 0 && !g.wasLate && (len(g.calls) == 0 || time.Since(g.calls[0]) <= owedAfter)
+	return !g.isLoaded() || len(g.outside) == 0 && !g.wasLate && (len(g.calls) == 0 || time.Since(g.calls[0]) <= owedAfter)
 }
 
 // Admit returns when the edge may take on a new connection's work. It fails if ctx ends first, or the gateway has left by then.
@@ -92,17 +101,19 @@ func (g *Gate) runDoor(ctx context.Context) {
 	}
 }
 
-// admitOne lets in the first that is still there.
+// admitOne lets in the first that is still there, or all if the edge has taken few backlogs.
 func (g *Gate) admitOne() {
 	g.mu.Lock()
 	defer g.mu.Unlock()
 	for len(g.outside) > 0 {
 		one := g.outside[0]
-		if g.outside = slices.Delete(g.outside, 0, 1); one.hasLeft == nil || !one.hasLeft() {
-			one.verdict <- nil
+		if g.outside = slices.Delete(g.outside, 0, 1); one.hasLeft != nil && one.hasLeft() {
+			one.verdict <- net.ErrClosed
+			continue
+		}
+		if one.verdict <- nil; g.isLoaded() {
 			break
 		}
-		one.verdict <- net.ErrClosed
 	}
 	if len(g.outside) > 0 {
 		chans.Signal(g.knock)

@@ -10,7 +10,29 @@ import (
 
 	"github.com/windsnap/windsnap/internal/base/chans"
 	"github.com/windsnap/windsnap/internal/edge/ingest"
+	"github.com/windsnap/windsnap/internal/edge/log"
+	"github.com/windsnap/windsnap/internal/sample"
 )
+
+func backlog() log.Entry {
+	return log.Entry{Span: sample.Span{From: sample.Now() - sample.Hour, To: sample.Now() - sample.Minute}, Data: make([]byte, 128<<10)}
+}
+
+// Ten gateways write once a second, each time on a new connection. The way to some other edge takes 1.2 s.
+func TestASlowPathKeepsNoLiveGatewayOutOfAnIdleEdge(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		gate, delay := lateGate(t)
+		delay.Store(int64(1200 * time.Millisecond))
+		for i := range 300 {
+			began := time.Now()
+			if must(t, gate.Admit(t.Context(), nil)); i > 2 && time.Since(began) > 0 { // The first wait for the backlog from before.
+				t.Fatalf("connection %d waited for %v", i, time.Since(began))
+			}
+			gate.NewPlace().Leave(log.Entry{Span: sample.Span{From: sample.Now() - sample.Second, To: sample.Now()}, Data: make([]byte, 200)})
+			time.Sleep(100 * time.Millisecond)
+		}
+	})
+}
 
 // lateGate returns one whose farm has just been too slow to work off a helping. That takes as long as its result says.
 func lateGate(t *testing.T) (*ingest.Gate, *atomic.Int64) {
@@ -21,7 +43,7 @@ func lateGate(t *testing.T) (*ingest.Gate, *atomic.Int64) {
 	place := gate.NewPlace()
 	place.Expect(1 << 20)
 	must(t, place.Enter(t.Context()))
-	place.Leave()
+	place.Leave(backlog())
 	time.Sleep(3 * time.Second)
 	return gate, delay
 }
@@ -35,6 +57,7 @@ func TestAnEdgeThatOwesAnswersTakesOnOneConnectionEachTimeThatItHasWorkedOffTheL
 			all.Go(func() {
 				if gate.Admit(t.Context(), func() bool { return i%3 != 0 }) == nil {
 					admitted.Add(1)
+					gate.NewPlace().Leave(backlog())
 				}
 			})
 			synctest.Wait()

@@ -267,6 +267,7 @@ func (p *Place) Leave(entries ...log.Entry) {
 		}
 		p.backlogCost, p.backlogSpan.To = p.backlogCost+cost, max(p.backlogSpan.To, e.Span.To)
 		p.owed, p.rank, g.brought = p.owed+cost, max(p.rank, g.served)+cost*leastWeight/p.weight(), g.brought+cost
+		g.taken += cost
 		p.unread[e.Turbine] = mesh.Backlog{Kinds: p.unread[e.Turbine].Kinds.Or(e.Kinds), From: e.Span.To}
 	}
 	if p.isInside {

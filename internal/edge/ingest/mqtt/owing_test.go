@@ -24,8 +24,8 @@ func resendForEver(ctx context.Context, t *testing.T, port *ingesttest.Port, id 
 		context.AfterFunc(try, func() { conn.NetConn().Close() })
 		c := paho.NewClient(paho.ClientConfig{Conn: packets.NewThreadSafeConn(conn)})
 		_, err := c.Connect(try, &paho.Connect{ClientID: fmt.Sprint(id), CleanStart: true, Password: []byte(ingesttest.Token), PasswordFlag: true})
-		for i := int64(0); i < 4 && err == nil; i++ {
-			_, err = c.Publish(try, &paho.Publish{Topic: "windsnap/1", Payload: samplesAfter(at+100*i, 100)})
+		for i := int64(0); i < 8 && err == nil; i++ {
+			_, err = c.Publish(try, &paho.Publish{Topic: "windsnap/1", Payload: samplesAfter(at+1500*i, 1500)})
 		}
 		<-try.Done()
 		cancel()
@@ -36,7 +36,7 @@ func TestGatewaysThatResendAtQoS0PileUpNoWork(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		const gateways = 12
 		// Each connection brings over a second of work. All may come in together, whenever the edge has caught up.
-		busy := ingesttest.NewBusy(t, 0, time.Millisecond)
+		busy := ingesttest.NewBusy(t, 0, 30*time.Microsecond)
 		port := newFarm(t).ServeField(busy.Serving(Serve))
 		ctx, cancel := context.WithCancel(t.Context())
 		var all sync.WaitGroup
@@ -47,9 +47,9 @@ func TestGatewaysThatResendAtQoS0PileUpNoWork(t *testing.T) {
 		}
 		time.Sleep(30 * time.Second)
 		early := busy.Tally()
-		time.Sleep(270 * time.Second)
+		time.Sleep(120 * time.Second)
 		late := busy.Tally()
-		if t.Logf("%+v, and then %+v", early, late); late.Queued > early.Queued*3/2 || late.Work < 200*time.Second {
+		if t.Logf("%+v, and then %+v", early, late); late.Queued > early.Queued*3/2 || late.Work < 90*time.Second {
 			t.Errorf("up to %v of work waited in the first 30 s, and up to %v later, when it was given %v", early.Queued, late.Queued, late.Work)
 		}
 	})

@@ -1,0 +1,11 @@
+# gauge-5: one slow path between two edges keeps gateways out of an idle edge
+
+**Found by** an independent test of the fix for [brink-1](brink-1.md), which caused it. What one edge sent to another took 1.2 s. Ten gateways wrote once a second, each time on a new connection, and 77 of 116 writes got 503.
+
+**Cause.** The door took any round trip of over a second for a queue of work, and let in one connection for each.
+
+**Fix.** An edge owes answers only if it has also taken 32 kB of backlogs since the round trip before last began (`edge/ingest/door.go`). Every resend is a backlog, so the loop that the door is for still closes it.
+
+**Test.** `TestASlowPathKeepsNoLiveGatewayOutOfAnIdleEdge`. The door's other tests now send backlogs of a real size.
+
+**Left.** While an edge with such a path does take in backlogs, it still lets in one connection for each round trip.
