@@ -139,6 +139,9 @@ Release 0.1.0 kept samples in memory, and never judged a span twice. These say w
 | [sweep-of-0.6.0](sweep-of-0.6.0.md) | Which of 3,000 new seeds fail on the release, and why? |
 | [failure-tail](failure-tail.md) | Why did some pictures take 20 s after an edge failed? |
 | [recovery-baseline](recovery-baseline.md) | How did 0.5.0 fare when starved, slow or far behind? |
+| [stages-and-overload](stages-and-overload.md) | Does a farm come back from a blackout in stages, or from four minutes short of cores? |
+| [work-that-grows](work-that-grows.md) | What work does an edge do for being late, and what bounds it? |
+| [changed-checks-of-0.7.0](changed-checks-of-0.7.0.md) | Is each check that 0.7.0 changes as strict as before? |
 | [bugs](bugs/README.md) | Who found each bug, what caused it, and how was it mended? |
 | [falling-behind](falling-behind.md) | Why did a farm wired as real ones are never catch up? |
 | [release-0.3.0](release-0.3.0.md) | What did that release change, in full? |

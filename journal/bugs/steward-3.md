@@ -7,5 +7,6 @@
 **Cause.** The reader looked for swallowed lines only in a row's last cell.
 
 **Fix.** It looks in every cell, and refuses the file. That holds for recordings and sensor sheets too.
+At first that refused a sound remark of two lines, as an independent test found. A cell before the last must now have swallowed a quote too: `TestSoundLinesOfOtherShapesAreAllStored`.
 
 **Test.** `TestAStrayQuoteInAnyColumnRefusesTheFile`.

@@ -6,6 +6,6 @@
 
 **Cause.** Short lines passed, since some writers leave off empty cells at the end.
 
-**Fix.** If hardly any of the first rows is short, a short line's last value is left out and listed. A cut in a line's very last cell can't be seen.
+**What failed.** To leave out a short line's last value if hardly any of the first rows is short. An independent test of that found sound files that lost values, or were refused, once their last sensor was out of order for a while. It is undone.
 
-**Test.** `TestTheLastNumberOfALineThatIsCutShortIsLeftOut`.
+**Open.** A lone short line looks the same in both kinds of file. One that has an empty last cell somewhere would show that its writer leaves none off.

@@ -72,9 +72,9 @@ type Reader struct {
 	marked  map[int]int // By column of qualities, how many samples it has called bad.
 	cells   []string
 	line    int
-	// followsHead says that the header came again just before the row. fillsRows says that hardly any of the first rows lacks a cell.
-	followsHead, fillsRows bool
-	err                    error
+	// followsHead says that the header came again just before the row.
+	followsHead bool
+	err         error
 }
 
 // ErrNoHeader says that no row names the columns.
@@ -118,8 +118,6 @@ func Open(in io.Reader, o Options) (*Reader, error) {
 		return nil, err
 	}
 	r.Columns, r.marks = r.layout.columns(), r.layout.decimalMarks(o.Decimal)
-	short := slices.DeleteFunc(slices.Clone(r.layout.data), func(row row) bool { return len(row.cells) >= len(r.Columns) })
-	r.fillsRows = len(short) <= max(len(r.layout.data)/100, min(len(r.layout.data)/10, 1))
 	r.csv = newCSV(r.guard, r.layout.separator)
 	r.csv.ReuseRecord = true
 	return r, nil
@@ -163,13 +161,14 @@ func (r *Reader) Next() bool {
 		}
 		r.cells = cells
 		r.line, _ = r.csv.FieldPos(0)
+		hasTooMany := len(cells) > len(r.Columns) && slices.ContainsFunc(cells[len(r.Columns):], filled)
 		switch {
 		case r.line <= r.layout.lastHeadLine || !slices.ContainsFunc(cells, filled) || isComment(cells):
 		case r.layout.repeatsHead(cells):
 			r.followsHead = true
-		case slices.ContainsFunc(cells, r.swallowsRows):
+		case r.swallowsRows(hasTooMany):
 			r.err = &Error{Line: r.line, Reason: "a quote is opened and never closed"}
-		case len(cells) > len(r.Columns) && slices.ContainsFunc(cells[len(r.Columns):], filled):
+		case hasTooMany:
 			r.err = &Error{Line: r.line, Odd: true, Reason: fmt.Sprintf("the row has %d cells and the header has %d: a cell that holds '%c' needs quotes around it",
 				len(cells), len(r.Columns), r.layout.separator)}
 		default:
@@ -179,18 +178,19 @@ func (r *Reader) Next() bool {
 	return false
 }
 
-// swallowsRows reports whether a cell of the current row runs on into another.
-func (r *Reader) swallowsRows(cell string) bool {
-	return strings.Contains(cell, "\n") && (strings.Count(cell, string(r.layout.separator)) >= len(r.Columns)-1 || len(r.cells) > len(r.Columns))
+// swallowsRows reports whether a quote of the current row runs on into another: to the file's end, or past the quote that opens a later cell.
+func (r *Reader) swallowsRows(hasTooMany bool) bool {
+	for i, cell := range r.cells {
+		isLast := i == len(r.cells)-1
+		if strings.Contains(cell, "\n") && (isLast || strings.Contains(cell, `"`)) && (hasTooMany || strings.Count(cell, string(r.layout.separator)) >= len(r.Columns)-1) {
+			return true
+		}
+	}
+	return false
 }
 
 // FollowsHead reports whether the header came again just before the current row.
 func (r *Reader) FollowsHead() bool { return r.followsHead }
-
-// MayBeCut reports whether the current row ends in a cell, though the file's other rows go on.
-func (r *Reader) MayBeCut(column int) bool {
-	return r.fillsRows && column == len(r.cells)-1 && column < len(r.Columns)-1 && filled(r.cells[column])
-}
 
 // Err is what ended the rows, or nil at the end of the file.
 func (r *Reader) Err() error { return r.err }

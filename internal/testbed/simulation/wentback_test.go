@@ -32,7 +32,9 @@ func (s *sensor) wentBackFrom(by sample.Time) (spans sample.Spans) {
 		newest = max(newest, x.stamp)
 		switch {
 		case x.stamp < newest-clockTolerance, x.sent <= flushed && x.stamp < x.sent-clockTolerance:
-			flushed = x.acked
+			if x.stamp < newest-clockTolerance {
+				flushed = x.acked
+			}
 			spans = spans.Add(sample.Span{From: min(live, x.taken) - clockTolerance, To: cmp.Or(x.acked, x.abandoned, never) + clockTolerance})
 		case i > 0 && x.follows(sent[i-1]) && x.isPrompt():
 			live = min(x.taken, x.at)

@@ -66,14 +66,15 @@ func TestAStrayQuoteInAnyColumnRefusesTheFile(t *testing.T) {
 	}
 }
 
-func TestTheLastNumberOfALineThatIsCutShortIsLeftOut(t *testing.T) {
-	file, rows, err := imported(t, Import{}, goodLines(200)+"2024-03-06 00:00:00,1,15\n")
-	if err != nil || len(rows) != 400 || !strings.Contains(fmt.Sprint(file.Odd), "cut short") {
-		t.Errorf("%d values are stored, and it says %q, %v", len(rows), file.Odd, err)
-	}
-	// This writer leaves off the empty cells at a line's end.
-	file, rows, err = imported(t, Import{}, strings.Replace(goodLines(200), ",7\n", "\n", 20))
-	if err != nil || len(rows) != 380 || file.Odd != nil {
-		t.Errorf("%d values are stored, and it says %q, %v", len(rows), file.Odd, err)
+func TestSoundLinesOfOtherShapesAreAllStored(t *testing.T) {
+	const remarks = "time,turbine,remark,power\n2024-03-04 00:00:00,1,,5,\n2024-03-04 00:10:00,1,"
+	for text, want := range map[string]int{
+		strings.Replace(goodLines(200), ",7\n", "\n", 1): 399, // Its writer leaves off the empty cells at a line's end.
+		remarks + "\"Changed oil\nand filter\",6,\n":     2,
+		remarks + "\"Oil, seal,\nhose, filter\",6\n":     2,
+	} {
+		if file, rows, err := imported(t, Import{}, text); err != nil || len(rows) != want || file.Odd != nil {
+			t.Errorf("of %.90q, %d values are stored, and it says %q, %v", text, len(rows), file.Odd, err)
+		}
 	}
 }

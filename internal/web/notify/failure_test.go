@@ -27,7 +27,7 @@ func TestOnlyAdminsGetWhatAReceiverSays(t *testing.T) {
 			}
 		}))
 		err := NewSender(nil, nil).Send(t.Context(), model.Webhook{URL: strings.Replace(server.URL, "//", "//me:s3cret@", 1) + "/hooks/s3cret-1?v=1&sig=s3cret%2F2"}, []byte("{}"))
-		if server.Close(); err == nil || strings.Contains(err.Error(), "words") || !strings.Contains(ForAdmins(err), "words…?…+…+…") {
+		if server.Close(); err == nil || strings.Contains(err.Error()+ForAdmins(err), "s3cret") || strings.Contains(err.Error(), "words") || !strings.Contains(ForAdmins(err), "words…?…+…+…") {
 			t.Errorf("%q gives the error %q, and admins get %q", answer, err, ForAdmins(err))
 		}
 	}
