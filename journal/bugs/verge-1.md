@@ -21,7 +21,8 @@ Only a takeover or a first value looks at changes up to the present. What is wri
 | Before | 0 of 14 | 13 of 58 | 1.7 | 1,550 MiB |
 | After | 14 of 14 | 0 of 58 | 0.5 | 473 MiB |
 
-**It is not shown to be mended at full size.** Four runs with 60 turbines all failed, at 4.9 to 6.1 GB, but other work took 30 to 60% of their cores throughout. Comparing was 12 to 14% of an edge's time in them, where it had been 41 to 46%.
+**It is only partly mended.** With 15 turbines and the rule of silence on those two cores, 9 of 43 alerts had not been raised 75 s after one edge's restart, at 1.2 GB.
+Four runs with 60 turbines all failed, at 4.9 to 6.1 GB, but other work took 30 to 60% of their cores throughout. Comparing was 12 to 14% of an edge's time in them, where it had been 41 to 46%.
 Feeds that take two edges' copies of one time, and checks of clocks, then cost more. A standby that is overloaded itself still copies what a late writer has yet to write, which is the next thing to try.
 
 **What is left.** A report-on-change kind is read back to its last carry at each comparison. That doesn't grow with lateness, but a farm whose fast sensors all report on change gains less.
