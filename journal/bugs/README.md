@@ -6,7 +6,47 @@ With "No wrong answer", what is left concerns only tests, cost or reach. Open on
 
 | Bug | What goes wrong | State |
 |---|---|---|
-| [reader-away](reader-away.md) | the time in which no edge reads a turbine is put down to its source | Open |
+| [seed-72011202](seed-72011202.md) | switches that a gateway loses with its name are put down to the source or the farm | Open |
+| [at-most-every](at-most-every.md) | `at most every` misses recordings | Open |
+| [backlog-bytes](backlog-bytes.md) | samples cross the link again | Open |
+| [course-words](course-words.md) | a slow fault's course, the event log and the grid report say some untrue things | Open |
+| [held-silence](held-silence.md) | silences ring for gateways that the farm holds back | Open |
+| [latch-8](latch-8.md) | after the link's outage, separate alerts are in no message | Open |
+| [outside-4](outside-4.md) | one slow OPC UA node delays the whole turbine, and raises a false silence | Open |
+| [sec-1](sec-1.md) | a credential that is used at a farm works at headquarters | Open |
+| [slow-not-dated](slow-not-dated.md) | after a failover, a slow sensor's record is `not_dated` | Open |
+| [small-words](small-words.md) | small faults of the tools and pages | Open |
+| [steady-step](steady-step.md) | a steady sensor's record lists no step of its clock | Open |
+| [steward-4](steward-4.md) | a line that is cut inside a number is stored | Open |
+| [steward-8](steward-8.md) | after a full disk and a restart, a true alert is withdrawn | Open |
+| [verge-2](verge-2.md) | headquarters' memory grows while a farm that others save from is away | Open |
+| [wallclock-5](wallclock-5.md) | edges that start with their clocks behind lose a field gateway's alerts | Open |
+| [twin-old-copy](twin-old-copy.md) | a twin's old copies hide a silence | Mended in part |
+| [reader-away](reader-away.md) | the time in which no edge reads a turbine is put down to its source | Mended in part |
+| [brink-2](brink-2.md) | a rule of silence unpacks a whole backlog, and an edge passes 4 GiB | Mended in part |
+| [brink-3](brink-3.md) | a backlog of over 10 minutes has every sample dated again | Mended in part |
+| [count-of-sensors](count-of-sensors.md) | health reads a backlog's notices again and again | Mended in part |
+| [engineer-3](engineer-3.md) | the worst value had no caveat when the peak was not seen | Mended in part |
+| [gauge-5](gauge-5.md) | one slow path between two edges keeps gateways out of an idle edge | Mended in part |
+| [last-batches-unread](last-batches-unread.md) | a busy edge drops the last batches of a gateway that has died | Mended in part |
+| [latch-6](latch-6.md) | what the fixes to receivers left, or broke | Mended in part |
+| [live-first](live-first.md) | a gateway that sends live samples first never gets to its backlog | Mended in part |
+| [look-14](look-14.md) | a case and the counts did not say that a farm was unheard | Mended in part |
+| [outside-12](outside-12.md) | at a broker that allows a user one connection, each event took the states offline | Mended in part |
+| [outside-6](outside-6.md) | one turbine with many alerts took all the states offline | Mended in part |
+| [plug-21](plug-21.md) | with fixed aliases, a bridge's move gives samples to the wrong sensor | Mended in part |
+| [plug-23](plug-23.md) | with no rebirth, one edge's restart leaves steady switches unknown for good | Mended in part |
+| [plug-27](plug-27.md) | a change in the same write as a step back leaves the old value with no mark | Mended in part |
+| [plug-29](plug-29.md) | a Sparkplug clock that is put right just after the first birth loses data | Mended in part |
+| [plug-32](plug-32.md) | a failure in a backlog shrinks to an instant, with no mark | Mended in part |
+| [sec-2](sec-2.md) | an admin whom a disk image revived could keep their access | Mended in part |
+| [sec-4](sec-4.md) | mail with no password went to any server, with any certificate or none | Mended in part |
+| [stage-1](stage-1.md) | work on the past costs many times what it should | Mended in part |
+| [stalled-build](stalled-build.md) | an upgraded edge that judged nothing kept its turbines for five minutes | Mended in part |
+| [verge-1](verge-1.md) | on a farm that reads OPC UA, one edge's restart starts a collapse that doesn't mend | Mended in part |
+| [wallclock-1](wallclock-1.md) | once the edges' clocks are put right, the Go client's turbines raise nothing | Mended in part |
+| [wallclock-2](wallclock-2.md) | an edge's clock is set back, and its gateways' alerts are withdrawn | Mended in part |
+| [wallclock-3](wallclock-3.md) | an edge whose clock is ahead makes its field gateways silent | Mended in part |
 | [seed-92002316](seed-92002316.md) | a reboot's gap is `not_dated` during a later backlog | Open |
 | [seed-92001189](seed-92001189.md) | an alert is late after starved edges lose their quorum | Open |
 | [seed-92000952](seed-92000952.md) | a step back of whole flushes, in a shuffled backlog, is dated one flush late | Open |
@@ -15,7 +55,6 @@ With "No wrong answer", what is left concerns only tests, cost or reach. Open on
 | [rare-words](rare-words.md) | a search for a rare word passes over every note | Open |
 | [stale-without](stale-without.md) | a confirmed alert names input as missing that the farm has | Mended in part |
 | [drawn-815](drawn-815.md) | a fast clock's samples are misdated near its step | Mended in part |
-| [twin-switch](twin-switch.md) | behind two bridges, a Sparkplug switch is unknown though no message is lost | Mended in part |
 | [starved-step](starved-step.md) | a clock's step back on starved edges is dated late | Open |
 | [rounded-slow](rounded-slow.md) | samples with rounded times are doubled, marked or left out | Mended, but for a limit |
 | [seed-91001664](seed-91001664.md) | a complete record gets its late samples only after 10 minutes | Mended |
@@ -25,7 +64,6 @@ With "No wrong answer", what is left concerns only tests, cost or reach. Open on
 | [history-before-birth](history-before-birth.md) | a Sparkplug birth is held against a value that history has replaced | Mended |
 | [empty-end](empty-end.md) | an edge crashes as it stands in for an end with no sample | Mended |
 | [stale-tally](stale-tally.md) | health counts a message as parked that has been read | Mended |
-| [twin-old-copy](twin-old-copy.md) | a twin's old copies hide a silence | Open |
 | [stale-away](stale-away.md) | a gap is put down to edges that have long been back | Open |
 | [rounded-overtaken](rounded-overtaken.md) | the rest of a rounded second leaves no hole if the next overtakes it | Open |
 | [rounded-twice](rounded-twice.md) | a twin's rounded samples count twice after a step back | Mended |
@@ -164,7 +202,6 @@ With "No wrong answer", what is left concerns only tests, cost or reach. Open on
 | [lever-6](lever-6.md) | an edge from a disk image overwrote whole trend rows with parts | Mended |
 | [whole-disks](whole-disks.md) | after `drop-ledger` with no disk lost, records say `copies_lost` | Mended |
 | [lever-1](lever-1.md) | a farm that was put back from disk images disagreed with HQ on its alerts | Mended |
-| [seed-72011202](seed-72011202.md) | a record lists 45 ms of a switch as missing where its gateway's name changed | Mended |
 | [regrown-set](regrown-set.md) | a restore grew a set that had since shrunk again | Mended |
 | [K21](K21.md) | a QoS 2 message with no time counts twice if its first copy is on edges that are away | Mended |
 | [wire-12](wire-12.md) | After a lost birth, Sparkplug data is read by the old aliases | Mended |
@@ -328,7 +365,6 @@ With "No wrong answer", what is left concerns only tests, cost or reach. Open on
 | [wire-6](wire-6.md) | a Go gateway's backlog is acknowledged and dropped after `on change` is edited | Mended |
 | [wrench-1](wrench-1.md) | a farm on 0.4.0 takes a station with no feeder for the whole farm | Mended |
 | [wrench-3](wrench-3.md) | a rename in two steps left the rule's webhook quiet | Mended |
-| [wrench-4](wrench-4.md) | a farm with a link and no quorum took a revoked token | Mended in part |
 | [wrench-5](wrench-5.md) | An HQ that was begun empty took over a bucket that had only 0.4.0's backups | Mended |
 | [wrench-6](wrench-6.md) | a change at headquarters had a farm with no quorum shown as cut off | Mended |
 | [upkeep-1](upkeep-1.md) | a new ledger gave a wrong complete record, false alerts and false reasons | Mended |
@@ -1027,3 +1063,77 @@ With "No wrong answer", what is left concerns only tests, cost or reach. Open on
 | [seed-63000126](seed-63000126.md) | a gap of a source is put down to a dead edge | Mended in part |
 | [seed-62004019](seed-62004019.md) | a chattering state lost its samples after a step back | Mended, but for a limit |
 | [seed-63000001](seed-63000001.md) | a check faults `not_dated` after a resend behind a birth | Check replaced |
+| [twin-switch](twin-switch.md) | behind two bridges, a Sparkplug switch is unknown though no message is lost | Mended, but for a limit |
+| [wrench-4](wrench-4.md) | a farm with a link and no quorum took a revoked token | Mended |
+| [away-read-twice](away-read-twice.md) | a test of parked data fails once in 100 | Mended |
+| [brink-1](brink-1.md) | after minutes short of processors, a farm acknowledges nothing and does not recover | Mended |
+| [crossed-births](crossed-births.md) | behind two undeclared bridges, a switch is unknown from its birth on | Mended |
+| [engineer-1](engineer-1.md) | an import rewrote what a case said had been watched | Mended |
+| [engineer-12](engineer-12.md) | a case of one feeder took in another's alerts | Mended |
+| [engineer-15](engineer-15.md) | `cases export --days 0` gave 30 days | Mended |
+| [engineer-2](engineer-2.md) | a case lost a turbine or sensor that an import had retired | Mended |
+| [engineer-4](engineer-4.md) | the handover left out alerts that ended or arrived in the shift | Mended |
+| [engineer-6](engineer-6.md) | counts included withdrawn alerts | Mended |
+| [engineer-7](engineer-7.md) | a search by a sensor's new name lost its earlier alerts | Mended |
+| [garbled-requests](garbled-requests.md) | an odd request from another machine stops the one that takes it | Mended |
+| [look-1](look-1.md) | a farm on which no rule could ring was shown as watched | Mended |
+| [look-15](look-15.md) | a farm with no quorum "would lose" it | Mended |
+| [look-19](look-19.md) | the handover called an acknowledged critical alert unacknowledged | Mended |
+| [look-2](look-2.md) | a note that missed its box overwrote verdicts | Mended |
+| [look-20](look-20.md) | a case dropped a file and an export unsaid | Mended |
+| [look-22](look-22.md) | Events did not say that its days are in UTC | Mended |
+| [look-3](look-3.md) | a shelved rule was missing from what is not watched | Mended |
+| [look-4](look-4.md) | a budget in the wrong unit erased every sample log | Mended |
+| [look-5](look-5.md) | a double click took two alerts out of a case | Mended |
+| [look-6](look-6.md) | Events showed a search that it had not run | Mended |
+| [look-8](look-8.md) | working through a search skipped most of a flood | Mended |
+| [look-9](look-9.md) | keys that were typed ahead were dropped | Mended |
+| [lull-1](lull-1.md) | a second gateway has every rule on a switch judged again for ever | Mended |
+| [outside-1](outside-1.md) | windsnap's own states come back through a bridge, and blind a sensor | Mended |
+| [outside-11](outside-11.md) | a template's member that leaves its type to the definition loses its sign | Mended |
+| [outside-2](outside-2.md) | a Modbus device that is slow to wake is never read | Mended |
+| [outside-3](outside-3.md) | a Modbus device that needs a pause between requests gives only its first block | Mended |
+| [outside-5](outside-5.md) | after a site's power cut, its broker said `online` and `ok` for good | Mended |
+| [outside-7](outside-7.md) | unzip garbled the names of a case's files | Mended |
+| [outside-9](outside-9.md) | an empty file took away all of a farm's settings | Mended |
+| [plug-22](plug-22.md) | behind a busy bridge, a live retained message is dropped | Mended |
+| [plug-24](plug-24.md) | declaring a twin makes the farm forget a Sparkplug node's birth | Mended |
+| [plug-25](plug-25.md) | parked data is given up while one of its disks is only away | Mended |
+| [plug-26](plug-26.md) | a step back that only heartbeats show is forgotten when the edge restarts | Mended |
+| [plug-28](plug-28.md) | a dead gateway's retained sample ends its silence, if it has a time | Mended |
+| [plug-31](plug-31.md) | a frozen edge dates a failure at the start of its freeze | Mended |
+| [plug-33](plug-33.md) | a change that was parked holds for no time once aliases are declared fixed | Mended |
+| [plug-35](plug-35.md) | a Modbus answer waits in memory behind a request that hangs | Mended |
+| [rollout-1](rollout-1.md) | a change that closed a gateway's port passed its trial | Mended |
+| [rollout-10](rollout-10.md) | a lone headquarters' disk image brought back a release that had been undone | Mended |
+| [rollout-2](rollout-2.md) | one clash with an edge's own file dropped all of headquarters' settings | Mended |
+| [rollout-3](rollout-3.md) | an upgraded edge died when its messages couldn't be written | Mended |
+| [rollout-4](rollout-4.md) | on a full headquarters a case couldn't be deleted, and its files gave no room back | Mended |
+| [rollout-5](rollout-5.md) | a change made after a restore dropped a farm's later settings | Mended |
+| [rollout-6](rollout-6.md) | a farm went back after the upgrade was done, and nothing said so | Mended |
+| [rollout-7](rollout-7.md) | a package such as 0.6.0+fix1 restarted the edges without end | Mended |
+| [rollout-8](rollout-8.md) | after a failed or undone upgrade, a replaced edge didn't catch up | Mended |
+| [rollout-9](rollout-9.md) | after a restore, a snapshot by hand with a gap in every sensor waited five minutes | Mended |
+| [spool-1](spool-1.md) | a reader drops a message that a stuck primary has never logged | Mended |
+| [steward-1](steward-1.md) | a preview of daily values fills headquarters' memory | Mended |
+| [steward-2](steward-2.md) | what follows a second header is stored under the first | Mended |
+| [steward-3](steward-3.md) | a stray quote swallows lines, unsaid | Mended |
+| [steward-5](steward-5.md) | removing one import takes another's values | Mended |
+| [steward-7](steward-7.md) | `retire` lets go of an edge that alone has read a turbine | Mended |
+| [steward-9](steward-9.md) | an imported value was lost when the farm's own row arrived | Mended |
+| [twin-parts](twin-parts.md) | a trend row lacks acknowledged samples of a twin | Mended |
+| [unparked-unsaid](unparked-unsaid.md) | a task may go on waiting for a parked frontier that is gone | Mended |
+| [wallclock-4](wallclock-4.md) | a fast field clock that is slewed right keeps its offset | Mended |
+| [warden-1](warden-1.md) | a revoked admin's open request made a new admin's token | Mended |
+| [warden-10](warden-10.md) | an edit that made a webhook page changed its events, and announced alerts twice | Mended |
+| [warden-11](warden-11.md) | a pager that was narrowed to one farm went on paging for another | Mended |
+| [warden-12](warden-12.md) | an upload had no audit entry after a crash, and ignored `Windsnap-Before` | Mended |
+| [warden-16](warden-16.md) | `webhooks list` printed the secret path that it hides | Mended |
+| [warden-19](warden-19.md) | of two new recipients, only the first got what waited | Mended |
+| [warden-2](warden-2.md) | after a receiver's outage, alerts past the 21st were named in no message | Mended |
+| [warden-3](warden-3.md) | a rule that took a removed one's name by a rename rang no webhook | Mended |
+| [warden-4](warden-4.md) | a refused attachment used up the room that is kept for alerts | Mended |
+| [warden-6](warden-6.md) | a pager's key that was changed outside its hours never got an unanswered alert | Mended |
+| [warden-7](warden-7.md) | a huge budget turned negative | Mended |
+| [warden-8](warden-8.md) | a small request to remove alerts from a case took over a gigabyte | Mended |
+| [warden-9](warden-9.md) | an edit of a farm's settings sent a hidden secret to another host | Mended |
