@@ -1,6 +1,6 @@
 # Changed checks of 0.7.0
 
-A model that wrote none of these changes read them, from 23f15de6 to 41c48b99. It ran four small tests, once each. All else is from reading.
+A model that wrote none of these changes read them, from 23f15de6 to c55e739b. It ran a few small tests, once each. All else is from reading.
 
 `docs/promises.md` and `audit/` are unchanged.
 
@@ -13,10 +13,10 @@ A model that wrote none of these changes read them, from 23f15de6 to 41c48b99. I
 | 3. A steady sensor's second run | Yes | It is excused only if no sensor of its gateway shows the step. The farm fails that: [steady-step](bugs/steady-step.md) |
 | 4. `not_dated` on real processes | **In part** | It wants a scripted fault and 20 s, but a breach counts as lateness, which CI passes. There a slow farm still earns its own excuse for 2 minutes |
 | 5. A far slow clock's doubt | Yes | 80 s and 20 s of proving, and only after waits for over a quarter of the first 40 s |
-| 6. Stamps that went back | Nearly | The network gives the arrival, and the gap must lie inside the span. But the span has grown: see below |
+| 6. Stamps that went back | Yes | The network gives the arrival, and the gap must lie inside the span. That ends with the flush that went back |
 | 7. The retry in `openSensors` | Yes | Only a farm's late answer is tried again |
 | 8. A takeover's reads, and a storm's recording | Yes | One test bounds the bytes, for 9 and 90 turbines. The other loads the live class, and has a control |
-| 9. Promise 7 on the real scheduler | **Not done** | CI plays none of `starved`, `slow-edge`, `long-backlog` and `site-failure`, nor the new `stages` and `after-overload`. Its real runs still pass over lateness |
+| 9. Promise 7 on the real scheduler | **In part** | CI plays `starved`, `slow-edge`, `site-failure` and `after-overload` small, and wants right answers. **Nothing judges their lateness.** It plays neither `long-backlog` nor `stages`, which have open bugs |
 | 10. Draws that changed under their seeds | Yes | The old draws have ranges of their own. Three of seven listed seeds fail in the old world, and are not in CI: [seed-72011202](bugs/seed-72011202.md) |
 | 11. The headline | Yes | It is `all_lone`, and counts each alert from its true start |
 | 12. `--until-lone` | Yes | The figures give it, with the pictures left open. `performance.md` marks the older runs, which kept no count |
@@ -26,12 +26,19 @@ A model that wrote none of these changes read them, from 23f15de6 to 41c48b99. I
 
 | Test or check | What it now lets through | Smallest mend |
 |---|---|---|
-| `TestAStormsMarkersAreRepeatedInTurns` | **It was deleted** when a new test took its file's name (e82d11bf). Nothing else bounds the marks repeated in a second ([load-1](bugs/load-1.md)). It still passes | Put it back |
-| `TestOnlyAdminsGetWhatAReceiverSays` | **An error that quotes a webhook's secret address.** It looks only for the receiver's words. It is stricter about secrets in those words | Want the secret in neither text. That passes |
 | `checkUnread` | With no fault, it allowed no `unread`. It now allows one where no value was there to test, which is right. It also allows one near a sample that was late or in doubt, and any first span once eight are listed. It is stricter in wanting blank times listed, and in comparing the points in those spans | Want both ends of a joined span to have had no value |
-| `wentBackFrom` | Its span takes in the rest of a flush. A late message that is sent as the last is acknowledged extends it again, so it can last through a backlog. A gap wholly in that part now passes | Extend it only from a stamp that went back |
+| `TestGatewaysThatResendAtQoS0PileUpNoWork`, new in this release | With the fix of [gauge-5](bugs/gauge-5.md) it got larger messages, half the time, and a least work of 60% of that time, from 67%. So no test has small resends, which that fix lets in more freely. Its earlier form still passes | Play both |
 | The steady sensor's story | As an expected failure it needs one message, on any of three protocols, so any other broken promise in it goes unseen. The move itself is right: the check got stricter, and the bug is a known issue | A plain copy that passes over that message |
 | CI's stories, in a fixed order | Every story is still played, with the same checks and two more. But only the quick tier and four seeds under the race detector still meet other orders, and nothing sweeps those. The review asked for both | Sweep with `-stories . -order 1000` before a release |
+
+## Found looser, and mended since
+
+| Test or check | What it let through |
+|---|---|
+| `TestAStormsMarkersAreRepeatedInTurns` | It was deleted when a new test took its file's name. It is back |
+| `TestOnlyAdminsGetWhatAReceiverSays` | An error that quoted a webhook's secret address. It now wants the secret in neither text |
+| `wentBackFrom` | Its span could run on through a whole backlog. Only a stamp that went back now extends it |
+| `TestKnownASlowReadHoldsUpNoNotification` | It was in no list, so nothing played it. It is now a known issue |
 
 ## Eased with reason
 
@@ -41,6 +48,7 @@ A model that wrote none of these changes read them, from 23f15de6 to 41c48b99. I
 | A run's end waits for an open `not_dated` (a2aeb85e) | The run could end in the seconds before the farm's look. The record is still checked, though a slow look is only lateness, as in check 4 |
 | The time allowed after an `overload` | Only the new scenario has that fault |
 | `mesh/behind_test.go` | It allows 0.2 s where it was exact, since it now runs real meshes. Its rows are the same, and none is within that of another verdict |
+| The test of a line that is cut short, new in this release | It went with its fix, which lost values of sound files. The bug is listed as open, with a script |
 | `heldBack` | Each new line says why 0.6.0 loses nothing by it. Those reasons were not tried here |
 
 ## As strict
