@@ -142,6 +142,7 @@ Release 0.1.0 kept samples in memory, and never judged a span twice. These say w
 | [stages-and-overload](stages-and-overload.md) | Does a farm come back from a blackout in stages, or from four minutes short of cores? |
 | [work-that-grows](work-that-grows.md) | What work does an edge do for being late, and what bounds it? |
 | [changed-checks-of-0.7.0](changed-checks-of-0.7.0.md) | Is each check that 0.7.0 changes as strict as before? |
+| [checks-of-0.7.0](checks-of-0.7.0.md) | What did the checks show after those fixes, what do they cost, and what is left? |
 | [bugs](bugs/README.md) | Who found each bug, what caused it, and how was it mended? |
 | [falling-behind](falling-behind.md) | Why did a farm wired as real ones are never catch up? |
 | [release-0.3.0](release-0.3.0.md) | What did that release change, in full? |

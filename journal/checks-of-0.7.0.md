@@ -1,0 +1,52 @@
+# Checks on the way to 0.7.0
+
+All ran on a 32-core virtual machine, beside other work, unless they say otherwise.
+
+| Check | Result |
+|---|---|
+| The light scripts of 0.6.0's known bugs, on 23f15de6, before the fixes | 6 of 85 right |
+| The three scripts of [witness-1](bugs/witness-1.md), ten times each, on 459a944e | 30 of 30 right |
+| The 300 seeds of `answers.txt`, on 459a944e | All pass their checks, and 44 have other answers |
+| `.ci/run` on c33853f3, with a load of up to 600 | Failed: formatting, a race in a test, starved clusters, the race detector's time limit, and seed 91000186, 65 ms late |
+
+## The other answers
+
+The record is of 6faf387b, so it is two releases' changes away. [Order alone](quick-tier.md#the-answers) changed 24 seeds of a record of two orders.
+Seventeen first differ in an alert's time or presence, eight in its marks, seven in raw samples, five in derived ones and seven in gaps.
+The five have more derived samples, and no longer say `cause_missing`. Most of the gaps move by under half a second, but seed 7's change from `source_silent` to `sequence_gap`.
+**The differences were skimmed, and not traced.** So the file has not been written anew.
+
+## What new tests found
+
+Three independent tests had an hour each: clients' records, the farm's limits, and the operator's tools. Three more had half an hour each with the fixes.
+Those found ten bugs that the fixes had made. Two fixes were undone for that, of [outside-4](bugs/outside-4.md) and [steward-4](bugs/steward-4.md). The rest are mended, [gauge-5](bugs/gauge-5.md) only in part.
+
+## What the fixes cost
+
+- An edge that owes answers for backlogs lets in new connections one at a time. A CONNACK can wait, and a first line write can get 503.
+- A lane with a backlog has a sync for each entry.
+- An import takes 10 bytes of memory for each value, from 4.
+- A Modbus device that wakes slowly or needs pauses takes 3 to 6 s more to connect.
+- MQTT states are sent again each minute.
+- Retiring an edge needs `--lose-data` while a turbine that the farm reads is out of reach.
+- The pages' banner is red while a farm's only rules wait for their windows or gates.
+- A webhook that 0.6.0 stored may page twice after an edit.
+- [seed-87000011](bugs/seed-87000011.md) is late in more orders than before.
+
+## Not done
+
+- The quick tier was not run 30 times, nor the stories 10 times or in other orders than CI's. [Four of the thirteen eased checks](changed-checks-of-0.7.0.md) are not yet as strict as asked.
+- Several new tests ran under a hundred times, and some were not seen to fail without their fixes. The door's use by the batch and line servers has no test.
+- The known issues that say `untested` have no expected failure.
+- `stages`, `after-overload` and `long-backlog` have [not ended at any large size](stages-and-overload.md). `site-failure` and `slow-edge` with `--twin` did not collapse at 36 and 27 turbines, but were not played without the fixes.
+- The script of [brink-1](bugs/brink-1.md) no longer tells the two programs apart on this machine. A quarter of a core for three minutes does.
+- A draft of one test listened on the real port 8086 of its machine for five minutes. It was not kept.
+
+## Leads
+
+- Seeds 978000027 and 87750009 fail, and are not traced.
+- A lone edge with 36 turbines levelled off at 3.1 GiB, and had not caught up 150 s after its fellows' return.
+- On Modbus, under starvation and partitions, a second revision lost a switch's and a code's sample. It may be [lever-poll](bugs/lever-poll.md).
+- With one edge's clock ahead, two Modbus polls were not as sent, beside a gap that was not listed.
+- After a step back of 8 s, a steady code was marked as sent, at the wrong time. It was so before the fixes too.
+- A Modbus link never unlearns its pause, so two chance answers of "busy" could slow a healthy device until it connects again.
