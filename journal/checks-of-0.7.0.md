@@ -19,7 +19,7 @@ The five have more derived samples, and no longer say `cause_missing`. Most of t
 ## What new tests found
 
 Three independent tests had an hour each: clients' records, the farm's limits, and the operator's tools. Three more had half an hour each with the fixes.
-Those found ten bugs that the fixes had made. Two fixes were undone for that, of [outside-4](bugs/outside-4.md) and [steward-4](bugs/steward-4.md). The rest are mended, [gauge-5](bugs/gauge-5.md) only in part.
+Those found twelve bugs that the fixes had made. Two fixes were undone for that, of [outside-4](bugs/outside-4.md) and [steward-4](bugs/steward-4.md). The rest are mended, [gauge-5](bugs/gauge-5.md) only in part.
 
 ## What the fixes cost
 
@@ -30,12 +30,12 @@ Those found ten bugs that the fixes had made. Two fixes were undone for that, of
 - MQTT states are sent again each minute.
 - Retiring an edge needs `--lose-data` while a turbine that the farm reads is out of reach.
 - The pages' banner is red while a farm's only rules wait for their windows or gates.
-- A webhook that 0.6.0 stored may page twice after an edit.
+- A webhook that 0.6.0 stored, and that begins to page, may page an active alert twice.
 - [seed-87000011](bugs/seed-87000011.md) is late in more orders than before.
 
 ## Not done
 
-- The quick tier was not run 30 times, nor the stories 10 times or in other orders than CI's. [Four of the thirteen eased checks](changed-checks-of-0.7.0.md) are not yet as strict as asked.
+- The quick tier was not run 30 times, nor the stories 10 times or in other orders than CI's. [Four of the thirteen eased checks](changed-checks-of-0.7.0.md) are not yet as strict as asked. Of that reader's looser tests, small resends are played again.
 - Several new tests ran under a hundred times, and some were not seen to fail without their fixes. The door's use by the batch and line servers has no test.
 - The known issues that say `untested` have no expected failure.
 - `stages`, `after-overload` and `long-backlog` have [not ended at any large size](stages-and-overload.md). `site-failure` and `slow-edge` with `--twin` did not collapse at 36 and 27 turbines, but were not played without the fixes.
@@ -49,4 +49,7 @@ Those found ten bugs that the fixes had made. Two fixes were undone for that, of
 - On Modbus, under starvation and partitions, a second revision lost a switch's and a code's sample. It may be [lever-poll](bugs/lever-poll.md).
 - With one edge's clock ahead, two Modbus polls were not as sent, beside a gap that was not listed.
 - After a step back of 8 s, a steady code was marked as sent, at the wrong time. It was so before the fixes too.
+- A note that starts with a digit, typed outside its box, still saves a verdict on an alert that has none. While the keys are off, Space presses no button.
+- SCADA files with a line such as "Page 1 of 2", or a footer of words, are refused since the fixes to imports.
+- By reading, an edge that goes back to 0.6.0 during a port's trial passes it unchecked.
 - A Modbus link never unlearns its pause, so two chance answers of "busy" could slow a healthy device until it connects again.

@@ -124,7 +124,13 @@ func (e *Edge) followSettings(ctx context.Context) {
 		if !e.isWell() {
 			continue
 		}
-		if next, isDue := e.nextSettings(ctx); isDue && e.takeRestartTurn(ctx, forSettings) && e.prepareTrial(ctx, next) {
+		next, isDue := e.nextSettings(ctx)
+		if isDue && next.closesPort { // That can take half an hour, so it leaves the turn to others, and looks again afterwards.
+			if isDue = e.noteWhatIsHeard(ctx, &next); isDue {
+				_, isDue = e.nextSettings(ctx)
+			}
+		}
+		if isDue && e.takeRestartTurn(ctx, forSettings) && e.prepareTrial(ctx, next) {
 			e.restart(ctx, fmt.Sprintf("to try version %d of the farm's settings", next.Version))
 			return
 		}
@@ -171,9 +177,6 @@ func (e *Edge) nextSettings(ctx context.Context) (_ takenSettings, isDue bool) {
 
 // prepareTrial reports whether the next start will try some settings.
 func (e *Edge) prepareTrial(ctx context.Context, next takenSettings) bool {
-	if next.closesPort && (!e.noteWhatIsHeard(ctx, &next) || !e.takeRestartTurn(ctx, forSettings)) {
-		return false
-	}
 	if next.MustReachHQ { // An edge that has no route of its own is no worse off afterwards.
 		try, cancel := context.WithTimeout(ctx, scoutPatience)
 		defer cancel()

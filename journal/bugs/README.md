@@ -6,6 +6,7 @@ With "No wrong answer", what is left concerns only tests, cost or reach. Open on
 
 | Bug | What goes wrong | State |
 |---|---|---|
+| [hinge-5](hinge-5.md) | a case's export gives two sensors one name | Open |
 | [seed-72011202](seed-72011202.md) | switches that a gateway loses with its name are put down to the source or the farm | Open |
 | [at-most-every](at-most-every.md) | `at most every` misses recordings | Open |
 | [backlog-bytes](backlog-bytes.md) | samples cross the link again | Open |
@@ -1137,3 +1138,5 @@ With "No wrong answer", what is left concerns only tests, cost or reach. Open on
 | [warden-7](warden-7.md) | a huge budget turned negative | Mended |
 | [warden-8](warden-8.md) | a small request to remove alerts from a case took over a gigabyte | Mended |
 | [warden-9](warden-9.md) | an edit of a farm's settings sent a hidden secret to another host | Mended |
+| [hinge-3](hinge-3.md) | one edge had a stopped release installed on its whole farm, and made final | Mended |
+| [hinge-4](hinge-4.md) | closing a port held up upgrades, and going back | Mended |

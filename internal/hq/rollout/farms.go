@@ -104,10 +104,12 @@ func (f farm) failure(order records.UpgradeOrder) string {
 	return refusal
 }
 
-// hasStragglers reports whether a farm has gone back as ordered, and some edge runs an earlier release than the rest.
+// hasStragglers reports whether a farm has gone back as ordered, and some edge runs an earlier release than an order has
+// brought the rest. A release that was only installed at the site says nothing of what an admin wants for the others.
 func (f farm) hasStragglers(order records.UpgradeOrder) bool {
 	isGoing := func(e records.EdgeProgram) bool { return e.Away || e.OnTrial || e.Release == order.Release }
-	return order.Goal != "" && !order.Installs() && f.count(isGoing) == 0 && len(f.releases()) > 1
+	leads := func(e records.EdgeProgram) bool { return e.From != 0 && e.Release == f.newest() }
+	return order.Goal != "" && !order.Installs() && f.count(isGoing) == 0 && f.count(leads) > 0 && len(f.releases()) > 1
 }
 
 // progress returns one of the API's states, and more in words.

@@ -28,6 +28,7 @@ func TestAFarmThatGoesBackAfterTheLastStageStopsTheUpgrade(t *testing.T) {
 }
 
 func TestANewEdgeCatchesUpWithAFarmThatHasGoneBack(t *testing.T) {
+	const atSite = ", installed at the site"
 	next := pack("0.6.2", "linux/amd64").Bytes()
 	atHQ(t, func(h *hq) {
 		must.Get(h.AddPackage(t.Context(), next))
@@ -36,15 +37,19 @@ func TestANewEdgeCatchesUpWithAFarmThatHasGoneBack(t *testing.T) {
 		hear := func(releases ...string) {
 			var report records.Programs
 			for _, release := range releases {
-				report.Edges = append(report.Edges, records.EdgeProgram{Machine: signed.Machine{Release: release}, Away: release == ""})
+				edge := records.EdgeProgram{Machine: signed.Machine{Release: strings.TrimSuffix(release, atSite)}, Away: release == ""}
+				if edge.Release == release {
+					edge.From = 1
+				}
+				report.Edges = append(report.Edges, edge)
 			}
 			h.do(h.Note(t.Context(), 1, &report))
 		}
-		for _, releases := range [][]string{{"0.6.1", "0.6.1"}, {"0.6.2", "0.6.1", "0.6.0"}, {"", "0.6.1", "0.6.0"}} {
+		for _, releases := range [][]string{{"0.6.1", "0.6.1"}, {"0.6.2", "0.6.1", "0.6.0"}, {"", "0.6.1", "0.6.0"}, {"0.6.1" + atSite, "0.6.0", "0.6.0"}} {
 			hear(releases...)
 			h.after(0, "undo")
 		}
-		hear("0.6.1", "0.6.1", "0.6.0")
+		hear("0.6.1", "0.6.1", "0.6.0"+atSite)
 		if h.after(0, "final"); must.Get(h.Order(1)).Release != "0.6.1" {
 			t.Errorf("its order is %+v", must.Get(h.Order(1)))
 		}

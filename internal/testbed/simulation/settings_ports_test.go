@@ -6,6 +6,7 @@ import (
 	"strings"
 	"testing"
 
+	"github.com/windsnap/windsnap/internal/edge/state"
 	"github.com/windsnap/windsnap/internal/sample"
 )
 
@@ -48,6 +49,30 @@ func TestSettingsThatCloseAPortPassOnlyIfAllIsHeardAgain(t *testing.T) {
 			})
 		})
 	}
+}
+
+func TestAnEdgeThatListensForSensorsLeavesTheTurnToOthers(t *testing.T) {
+	s := small(whileTapped)
+	s.edges, s.taps = 3, []tap{{0, 1}}
+	s.gateways = []habit{{protocol: line, components: components[:1]}, {protocol: line, components: append(slices.Clone(components[1:]), tapComponent)}}
+	var o *rollout
+	playUnchecked(t, s, func(r *run) {
+		o = newRollout(r)
+		o.set(second, 1, "influx = ':8086'")
+		r.at(110*second, func() { r.holdBack(components[0], 2*minute) })
+		o.set(2*minute, 1, "influx = ''")
+		r.at(170*second, func() {
+			r.groups[1].machines[0].process.edge.Read(func(s *state.State) {
+				if s.Turn != (state.Turn{}) || len(o.restarts) != 3 {
+					r.Errorf("after %d restarts the turn is %+v", len(o.restarts), s.Turn)
+				}
+			})
+		})
+	}, func(r *run) {
+		if kept := r.farmSettings(); len(o.restarts) != 6 || kept.History[0].Undone != "" {
+			r.Errorf("after %d restarts it has %+v", len(o.restarts), kept)
+		}
+	})
 }
 
 func TestSettingsThatARestoreLostOutliveAChangeMadeBeforeTheFarmConnects(t *testing.T) {
