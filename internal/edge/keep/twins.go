@@ -5,6 +5,7 @@ import (
 	"sync"
 
 	"github.com/windsnap/windsnap/internal/edge/log"
+	"github.com/windsnap/windsnap/internal/edge/presence"
 	"github.com/windsnap/windsnap/internal/edge/series"
 	"github.com/windsnap/windsnap/internal/sample"
 )
@@ -37,6 +38,8 @@ type first struct {
 	entry *log.Entry
 	held  *held
 	lane  sample.Kinds
+	// isAhead says that its arrival lay in the farm's future, by more than an edge's clock may be wrong.
+	isAhead bool
 }
 
 // of also forgets the turbines whose lanes have gone elsewhere.
@@ -89,7 +92,8 @@ func (k *Keeper) holdTwin(e *log.Entry, h *held) {
 		if !k.logAndCopy(rest, own, nil) {
 			return
 		}
-		f.logged, f.bytes = append(f.logged, first{rest, own, laneOf(table, e).Kinds}), f.bytes+len(rest.Data)
+		isAhead := rest.Arrived > k.Mesh.FarmTime()+presence.ClockLimit
+		f.logged, f.bytes = append(f.logged, first{rest, own, laneOf(table, e).Kinds, isAhead}), f.bytes+len(rest.Data)
 	}
 	if awaited != nil {
 		k.answer(k.follow(h, awaited))
@@ -97,10 +101,10 @@ func (k *Keeper) holdTwin(e *log.Entry, h *held) {
 }
 
 // keepInOrder has an entry arrive no earlier than the samples that it follows. Its edge may have read it first, and been slower to offer it.
-// Samples that arrive out of their order look like a clock's step.
+// Samples that arrive out of their order look like a clock's step. But one that followed a fast edge's arrival would not be heard until then.
 func (f *firsts) keepInOrder(e *log.Entry) {
 	for _, one := range slices.Backward(f.logged) {
-		if one.entry.Kinds.Meets(e.Kinds) {
+		if one.entry.Kinds.Meets(e.Kinds) && !one.isAhead {
 			if one.entry.Span.To < e.Span.To {
 				e.Arrived = max(e.Arrived, one.entry.Arrived+1)
 			}

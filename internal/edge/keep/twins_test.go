@@ -11,12 +11,17 @@ import (
 
 // sendTwin gives an edge a twin's samples of turbine 1, one for each of some milliseconds from an origin.
 func (f *farm) sendTwin(taker string, origin, from, to sample.Time) *sent {
+	return f.sendTwinAt(sample.Now(), taker, origin, from, to)
+}
+
+// sendTwinAt also takes the time by that edge's clock.
+func (f *farm) sendTwinAt(arrived sample.Time, taker string, origin, from, to sample.Time) *sent {
 	var readings []series.Reading
 	for at := from; at <= to; at++ {
 		readings = append(readings, series.Reading{Time: origin + at*sample.Millisecond, Value: float64(at)})
 	}
 	s := &sent{Entry: log.Entry{
-		Turbine: 1, Form: log.Field, Twin: true, Arrived: sample.Now(), Kinds: sample.KindsOf(0),
+		Turbine: 1, Form: log.Field, Twin: true, Arrived: arrived, Kinds: sample.KindsOf(0),
 		Span: sample.Span{From: readings[0].Time - 1, To: readings[len(readings)-1].Time}, Data: log.AppendSection(nil, 0, series.AppendReadings(nil, readings)),
 	}}
 	if err := f.machines[taker].Keeper.Keep(f.t.Context(), s.Entry, func() { s.acks.Add(1) }); err != nil {
@@ -61,6 +66,32 @@ func TestATwinsSamplesAreLoggedOnceAndAcknowledgedFromTwoDisks(t *testing.T) {
 			time.Sleep(20 * time.Second)
 			if wantAcks(1); f.samplesOn("c") < 15 {
 				t.Errorf("the new standby has %d samples", f.samplesOn("c"))
+			}
+		})
+	}
+}
+
+func TestATwinsArrivalsAreKeptInOrderButDoNotFollowAFastEdge(t *testing.T) {
+	for _, c := range []struct {
+		ahead      sample.Time
+		pause      time.Duration
+		isFollowed bool
+	}{{0, 0, true}, {2 * sample.Second, 0, true}, {8 * sample.Second, 0, false}, {8 * sample.Second, 4 * time.Second, false}, {60 * sample.Second, 0, false}} {
+		story(t, func(f *farm) {
+			origin, start := sample.Now()-sample.Second, sample.Now()
+			f.sendTwinAt(start, "a", origin, 1, 10)
+			f.sendTwinAt(start+c.ahead+sample.Millisecond, "c", origin, 11, 20)
+			time.Sleep(c.pause)
+			last := f.sendTwinAt(start-sample.Millisecond, "b", origin, 21, 30) // Its edge was slow to offer it.
+
+			want := start + 1
+			if c.isFollowed {
+				want += c.ahead + sample.Millisecond
+			}
+			if got := f.machines["a"].Log.Read(last.query()).Entries; len(got) != 1 {
+				t.Errorf("%+v: the primary has %d entries", c, len(got))
+			} else if got[0].Arrived != want {
+				t.Errorf("%+v: it arrived after %v, want %v", c, time.Duration(got[0].Arrived-start), time.Duration(want-start))
 			}
 		})
 	}

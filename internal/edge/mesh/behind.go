@@ -63,3 +63,6 @@ func (m *Mesh) FarAhead() sample.Time {
 	}
 	return max(0, m.clockError())
 }
+
+// FarmTime returns the present by most edges in reach. It allows for a step at once, but is too early while statuses that have waited are read.
+func (m *Mesh) FarmTime() sample.Time { return m.clock.wall() - m.clockError() }

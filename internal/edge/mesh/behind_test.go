@@ -94,3 +94,17 @@ func TestStatusesThatHaveWaitedPutNoEdgeAhead(t *testing.T) {
 		}
 	})
 }
+
+func TestTheFarmsTimeDoesNotStepWithOneEdgesClock(t *testing.T) {
+	withClocks(t, []sample.Time{0, 0}, func(m *Mesh, _ *memnet.Host, setAhead func(sample.Time)) {
+		for _, ahead := range []sample.Time{60 * sample.Second, -60 * sample.Second, 0} {
+			setAhead(ahead)
+			for range 2 {
+				if off := m.FarmTime() - sample.Now(); !isAbout(off, 0) {
+					t.Errorf("with its clock %v s ahead, it is %v s ahead", ahead.Seconds(), off.Seconds())
+				}
+				time.Sleep(3 * time.Second)
+			}
+		}
+	})
+}
