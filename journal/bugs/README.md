@@ -47,6 +47,7 @@ With "No wrong answer", what is left concerns only tests, cost or reach. Open on
 | [verge-1](verge-1.md) | on a farm that reads OPC UA, one edge's restart starts a collapse that doesn't mend | Mended in part |
 | [wallclock-1](wallclock-1.md) | once the edges' clocks are put right, the Go client's turbines raise nothing | Mended in part |
 | [wallclock-2](wallclock-2.md) | an edge's clock is set back, and its gateways' alerts are withdrawn | Mended in part |
+| [wallclock-6](wallclock-6.md) | one edge's fast clock makes its twin gateways silent | Mended in part |
 | [wallclock-3](wallclock-3.md) | an edge whose clock is ahead makes its field gateways silent | Mended in part |
 | [seed-92002316](seed-92002316.md) | a reboot's gap is `not_dated` during a later backlog | Open |
 | [seed-92001189](seed-92001189.md) | an alert is late after starved edges lose their quorum | Open |
