@@ -1141,3 +1141,4 @@ With "No wrong answer", what is left concerns only tests, cost or reach. Open on
 | [warden-9](warden-9.md) | an edit of a farm's settings sent a hidden secret to another host | Mended |
 | [hinge-3](hinge-3.md) | one edge had a stopped release installed on its whole farm, and made final | Mended |
 | [hinge-4](hinge-4.md) | closing a port held up upgrades, and going back | Mended |
+| [prober-race](prober-race.md) | Modbus's prober read a block's state as the poller wrote it | Mended |

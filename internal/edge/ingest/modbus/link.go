@@ -70,9 +70,11 @@ func (l *link) close() {
 func (l *link) read(ctx context.Context, b *block) ([]uint16, error) {
 	after := l.rest(ctx, b)
 	words, err := l.ask(ctx, b)
+	if l.pacing == nil { // The prober's link may not look at a block's state, which is the poller's.
+		return words, err
+	}
 	isWorthIt := b.refusedSince == 0 || errors.Is(err, modbus.ErrServerDeviceBusy) // Else it means another long wait.
 	switch {
-	case l.pacing == nil:
 	case l.pacing.mayBeHasty(err, after) && isWorthIt:
 		if !chans.Sleep(ctx, longestPause-time.Since(l.answeredAt)) {
 			break
