@@ -8,6 +8,8 @@ All ran on a 32-core virtual machine, beside other work, unless they say otherwi
 | The three scripts of [witness-1](bugs/witness-1.md), ten times each, on 459a944e | 30 of 30 right |
 | The 300 seeds of `answers.txt`, on 459a944e | All pass their checks, and 44 have other answers |
 | `.ci/run` on c33853f3, with a load of up to 600 | Failed: formatting, a race in a test, starved clusters, the race detector's time limit, and seed 91000186, 65 ms late |
+| `.ci/run` on 654b2581 | Failed only under the race detector: [a race](bugs/prober-race.md), and the time limit, since one process had all four stories of webhooks |
+| `storm` at full size on six quiet cores, one unchecked run each of 23f15de6 and c55e739b | The slowest picture took 0.48 and 0.49 s, with 1.62 and 1.54 cores |
 
 ## The other answers
 

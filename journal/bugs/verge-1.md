@@ -25,4 +25,14 @@ Only a takeover or a first value looks at changes up to the present. What is wri
 Four runs with 60 turbines all failed, at 4.9 to 6.1 GB, but other work took 30 to 60% of their cores throughout. Comparing was 12 to 14% of an edge's time in them, where it had been 41 to 46%.
 Feeds that take two edges' copies of one time, and checks of clocks, then cost more. A standby that is overloaded itself still copies what a late writer has yet to write, which is the next thing to try.
 
+The finder's script then took turns on 23f15de6 and c55e739b, on a 32-core AMD EPYC virtual machine with 8 cores to a farm. Only in the last of three pairs did the host withhold no time. That pair, up to 75 s after the edge's return:
+
+| Turbines | Not raised, before | After | An edge's peak MiB, before | After |
+|--:|--:|--:|--:|--:|
+| 30 | 0 of 43 | 0 of 43 | 1,091 | 870 |
+| 45 | 26 of 43 | 0 of 43 | 6,534 | 1,106 |
+| 60 | 22 of 37 | 21 of 43 | 7,869 | 4,865 |
+
+In the other two pairs the fixed program failed at 45 and 60 turbines, and once at 30. So the cliff has moved, and is still there.
+
 **What is left.** A report-on-change kind is read back to its last carry at each comparison. That doesn't grow with lateness, but a farm whose fast sensors all report on change gains less.
