@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"fmt"
+	"maps"
 	"slices"
 	"time"
 
@@ -55,13 +56,19 @@ func (c *checker) checkStanding(a *alert) {
 	}
 }
 
+// machine is one of headquarters', with the alerts that it had when the check began.
+type machine struct {
+	Headquarters
+	listed map[string]*api.Alert
+}
+
 // checkLists compares each machine's list of alerts with what the feeds showed.
-func (c *checker) checkLists(ctx context.Context, machines []Headquarters) error {
+func (c *checker) checkLists(ctx context.Context, all []Headquarters) (machines []machine, err error) {
 	settled := api.Time(sample.At(c.rec.Ended) - lastMoments)
-	for _, hq := range machines {
+	for _, hq := range all {
 		list, err := hq.Alerts(ctx, client.AlertSearch{})
 		if err != nil {
-			return fmt.Errorf("list the alerts: %w", err)
+			return nil, fmt.Errorf("list the alerts: %w", err)
 		}
 		listed := map[string]*api.Alert{}
 		for i, a := range list {
@@ -70,6 +77,7 @@ func (c *checker) checkLists(ctx context.Context, machines []Headquarters) error
 			}
 			listed[a.ID] = &list[i]
 		}
+		machines = append(machines, machine{hq, maps.Clone(listed)})
 		for _, a := range c.alerts {
 			if now := listed[a.ID]; now != nil {
 				c.checkLater(a, &a.Alert.Alert, now)
@@ -84,7 +92,7 @@ func (c *checker) checkLists(ctx context.Context, machines []Headquarters) error
 			}
 		}
 	}
-	return nil
+	return machines, nil
 }
 
 // checkSame compares any two descriptions of an alert.

@@ -109,19 +109,20 @@ type checker struct {
 
 // Progress counts what a check has done so far. It can be read while the check runs.
 type Progress struct {
-	// Fetched counts the alerts whose pictures have come, and Judged those that have been held against their samples.
-	Fetched, Judged atomic.Int64
+	// Judged counts the alerts that have been held against their samples.
+	Judged atomic.Int64
 }
 
 // Check checks a run that has been played. The machines take turns at answering, and each
 // must list every alert. An error means that the check could not be made.
-func Check(ctx context.Context, rec *record.Run, progress *Progress, machines ...Headquarters) (*Report, error) {
+func Check(ctx context.Context, rec *record.Run, progress *Progress, hq ...Headquarters) (*Report, error) {
 	c, err := newChecker(rec)
 	if err != nil {
 		return nil, err
 	}
 	c.progress = progress
-	if err := c.checkLists(ctx, machines); err != nil {
+	machines, err := c.checkLists(ctx, hq)
+	if err != nil {
 		return nil, err
 	}
 	if err := c.checkSnapshots(ctx, machines); err != nil {

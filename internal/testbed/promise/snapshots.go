@@ -22,7 +22,7 @@ const (
 )
 
 // checkSnapshots fetches every alert's picture and every snapshot's samples, and checks them.
-func (c *checker) checkSnapshots(ctx context.Context, machines []Headquarters) error {
+func (c *checker) checkSnapshots(ctx context.Context, machines []machine) error {
 	members := map[string][]*alert{}
 	for _, a := range c.alerts {
 		if !a.AtHQ.IsZero() && a.Snapshot != "" {
@@ -53,16 +53,12 @@ func (c *checker) checkSnapshots(ctx context.Context, machines []Headquarters) e
 	})
 }
 
-func (c *checker) checkSnapshot(ctx context.Context, hq Headquarters, id string, members []*alert) error {
-	// Pictures come first: a snapshot only grows, so its download then has all that they claim.
-	if err := c.fetchPictures(ctx, hq, members); err != nil {
-		return err
-	}
+func (c *checker) checkSnapshot(ctx context.Context, hq machine, id string, members []*alert) error {
 	subject := "snapshot " + id
 	all, err := c.fetch(ctx, hq, client.SampleRequest{Snapshot: id}, subject, nil)
 	if notFound(err) || err == nil && (all.Snapshot == nil || all.Snapshot.ID != id) {
 		c.broken(OneID, subject, "is not to be had under its id")
-		return nil
+		return c.eachPicture(ctx, hq, members, func(int, *alert) error { return nil })
 	} else if err != nil {
 		return err
 	}
@@ -83,9 +79,7 @@ func (c *checker) checkSnapshot(ctx context.Context, hq Headquarters, id string,
 		c.checkContents(subject, all.Snapshot.State, c.spread(all.Snapshot.Raw), all.Snapshot.Missing, all, func(group) bool { return true })
 	}
 	downloads := min(ownDownloads, int(ownSamples/(all.samples+1)))
-	return each(members, func(i int, a *alert) error {
-		defer c.progress.Judged.Add(1)
-		defer c.dropContents(a)
+	return c.eachPicture(ctx, hq, members, func(i int, a *alert) error {
 		if !listed[a.ID] {
 			c.broken(OneID, a, "is not a member of its snapshot %s", id)
 		}
@@ -108,27 +102,69 @@ func (c *checker) checkSnapshot(ctx context.Context, hq Headquarters, id string,
 	})
 }
 
-// fetchPictures asks for the alerts of one moment one after another, which headquarters answers fastest.
-func (c *checker) fetchPictures(ctx context.Context, hq Headquarters, alerts []*alert) error {
+// eachPicture fetches the alerts' pictures, and holds each only while it is judged. It asks for those of one
+// moment one after another, which headquarters answers fastest.
+func (c *checker) eachPicture(ctx context.Context, hq machine, alerts []*alert, judge func(i int, a *alert) error) error {
 	const inOneTurn = 64
-	byTime := slices.SortedFunc(slices.Values(alerts), func(a, b *alert) int { return cmp.Compare(a.Time, b.Time) })
-	return each(slices.Collect(slices.Chunk(byTime, inOneTurn)), func(_ int, turn []*alert) error {
-		for _, a := range turn {
-			p, err := hq.Picture(ctx, a.ID, 0)
-			switch {
-			case notFound(err):
-				c.broken(AlertsAreRight, a, "was shown at headquarters, which no longer has it")
-			case err != nil:
+	order := make([]int, len(alerts))
+	for i := range order {
+		order[i] = i
+	}
+	slices.SortFunc(order, func(i, j int) int { return cmp.Compare(alerts[i].Time, alerts[j].Time) })
+	return each(slices.Collect(slices.Chunk(order, min(inOneTurn, len(order)/workers()+1))), func(_ int, turn []int) error {
+		fetched := map[*rule]*api.Picture{}
+		for _, i := range turn {
+			a := alerts[i]
+			// An alert with no record claims no samples, and headquarters surveys all of a storm to answer for it.
+			if listed, fellow := hq.listed[a.ID], fetched[a.rule]; !c.rec.Awaits(a.Alert) && listed != nil && !saved(listed) && fellow != nil {
+				a.picture = unsaved(listed, fellow)
+			} else if err := c.fetchPicture(ctx, hq, a); err != nil {
 				return err
-			default:
-				c.checkLater(a, &a.Alert.Alert, &p.Alert)
-				c.checkMarkers(a, a, &p)
-				p.Kinds, p.Models, p.Provenance.Channels, a.picture = nil, nil, nil, &p
 			}
-			c.progress.Fetched.Add(1)
+			if err := judge(i, a); err != nil {
+				return err
+			}
+			c.dropContents(a)
+			c.progress.Judged.Add(1)
+			fetched[a.rule] = a.picture
 		}
 		return nil
 	})
+}
+
+// fetchPicture gives an alert the record that the machine had listed. A snapshot only grows, so its download,
+// which came after the list, has all that this record claims.
+func (c *checker) fetchPicture(ctx context.Context, hq machine, a *alert) error {
+	p, err := hq.Picture(ctx, a.ID, 0)
+	if notFound(err) {
+		c.broken(AlertsAreRight, a, "was shown at headquarters, which no longer has it")
+		return nil
+	} else if err != nil {
+		return err
+	}
+	c.checkLater(a, &a.Alert.Alert, &p.Alert)
+	c.checkMarkers(a, a, &p)
+	a.picture = &p
+	listed := hq.listed[a.ID]
+	switch {
+	case listed == nil || p.Alert.Revision <= listed.Revision:
+	case !saved(listed):
+		a.picture = unsaved(listed, &p)
+	default:
+		c.checkLater(a, listed, &p.Alert)
+		if p, err = hq.Picture(ctx, a.ID, listed.Revision); notFound(err) {
+			c.broken(SavedMeansAcknowledged, a, "was listed with a revision %d, which headquarters does not have", listed.Revision)
+			a.picture = nil
+			return nil
+		}
+		p.Revisions = slices.DeleteFunc(p.Revisions, func(r api.Revision) bool { return r.Revision > listed.Revision })
+	}
+	return err
+}
+
+// unsaved returns the picture of an alert that has no record yet, given one of the same rule.
+func unsaved(listed *api.Alert, fellow *api.Picture) *api.Picture {
+	return &api.Picture{Alert: *listed, Provenance: api.Provenance{DataFrom: fellow.Provenance.DataFrom}}
 }
 
 // dropContents keeps only what the checks of feeds and episodes need of a picture. A fleet has tens of thousands.

@@ -32,7 +32,7 @@ func (r *Run) Check(ctx context.Context) (*promise.Report, error) {
 	var progress promise.Progress
 	telling.Go(func() {
 		for chans.Sleep(ctx, 10*time.Second) {
-			r.say("Fetched the records of %d alerts, and checked the samples of %d.", progress.Fetched.Load(), progress.Judged.Load())
+			r.say("Checked the records of %d alerts.", progress.Judged.Load())
 		}
 	})
 	report, err := promise.Check(ctx, r.Record, &progress, machines...)

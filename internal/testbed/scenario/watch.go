@@ -22,6 +22,8 @@ const (
 	afterword = 2 * time.Second
 	// picturesKept is how many pictures of a class go into the record.
 	picturesKept = 200
+	// openKept is how many of those may be of alerts that the run has not waited for. Each takes headquarters a survey of its snapshot.
+	openKept = 3
 )
 
 // watched returns the machines whose feeds are recorded: headquarters, one edge of each
@@ -205,7 +207,7 @@ func (r *Run) gather(ctx context.Context) error {
 			}
 			rec.Snapshots[a.Snapshot] = snapshot.Raw
 		}
-		if kept[a.Class]++; kept[a.Class] <= picturesKept {
+		if kept[a.Class]++; kept[a.Class] <= picturesKept && (rec.Awaits(a) || a.Revision > 0 || kept[a.Class] <= openKept) {
 			picture, err := r.HQ.Picture(ctx, a.ID, 0)
 			if err != nil {
 				return fmt.Errorf("ask for the picture of %s: %w", a.ID, err)
