@@ -33,11 +33,15 @@ const datedCheckEvery = 5 * sample.Second
 // A complete record waits for samples that may yet leave it. A revision could not be taken back.
 func (s *State) Checkable(now sample.Time) (alerts map[records.AlertID]Outdated, more sample.Time) {
 	alerts, more = maps.Clone(s.Outdated), sample.Forever
+	overrun := s.overruns()
+	if len(overrun) == 0 {
+		return alerts, more
+	}
 	for id, outdated := range alerts {
 		if alert := s.Alerts[id]; alert == nil || !alert.Undated || alert.State != records.Complete {
 			continue
 		}
-		if until := s.mayLeaveUntil(outdated.Parts...); now < until {
+		if until := overrun.mayLeaveUntil(outdated.Parts...); now < until {
 			more = min(more, until, now+datedCheckEvery)
 			delete(alerts, id)
 		}
@@ -78,28 +82,68 @@ func (a *applier) outdate(id records.AlertID, parts []plan.Part) {
 	a.Outdated[id] = Outdated{Edition: a.Index, Parts: parts}
 }
 
+// lateChanges is what one command has made one snapshot want again, and whose lack need not show as a gap.
+type lateChanges struct {
+	byTurbine map[int][]plan.Part
+	turbines  []int // Its keys.
+	hull      sample.Span
+	// mayBeMoved says that some of it may have been moved to its right time, or may yet be. mayYetMove says the latter.
+	mayBeMoved, mayYetMove bool
+}
+
+func (c *lateChanges) meets(part plan.Part) bool {
+	if c.hull.Clip(part.Span).Empty() {
+		return false
+	}
+	fewest := c.turbines
+	if len(part.Turbines) < len(fewest) {
+		fewest = part.Turbines
+	}
+	for _, turbine := range fewest {
+		late := c.byTurbine[turbine]
+		for i := range late {
+			if late[i].Meets(part) {
+				return true
+			}
+		}
+	}
+	return false
+}
+
 // noteChanges keeps the report-on-change kinds of a want that late samples have made. The lack of any other sample shows as a gap,
 // unless it has been moved to its right time. So it keeps all kinds where that may be so.
 func (a *applier) noteChanges(snapshot string, again cut.Want) {
-	kinds := a.Catalog().Kinds
-	if !a.mayBeMoved(again) {
+	kinds, turbine, mayYetMove := a.Catalog().Kinds, again.Turbines[0], a.mayYetMove(again)
+	mayBeMoved := again.Replaces && len(a.Clocks[turbine]) > 0 || mayYetMove
+	if !mayBeMoved {
 		again.Kinds = slices.DeleteFunc(slices.Clone(again.Kinds), func(kind sample.KindID) bool { return int(kind) < len(kinds) && !kinds[kind].OnChange })
 	}
 	if len(again.Kinds) == 0 {
 		return
 	}
 	if a.lateChanges == nil {
-		a.lateChanges = map[string][]cut.Want{}
+		a.lateChanges = map[string]*lateChanges{}
 	}
-	a.lateChanges[snapshot] = append(a.lateChanges[snapshot], again)
-}
-
-func (a *applier) mayBeMoved(again cut.Want) bool {
-	return again.Replaces && len(a.Clocks[again.Turbines[0]]) > 0 || a.mayYetMove(again)
+	c := a.lateChanges[snapshot]
+	if c == nil {
+		c = &lateChanges{byTurbine: map[int][]plan.Part{}}
+		a.lateChanges[snapshot] = c
+	}
+	if c.byTurbine[turbine] == nil {
+		c.turbines = append(c.turbines, turbine)
+	}
+	c.byTurbine[turbine], c.hull = append(c.byTurbine[turbine], again.Part), c.hull.Hull(again.Span)
+	c.mayBeMoved, c.mayYetMove = c.mayBeMoved || mayBeMoved, c.mayYetMove || mayYetMove
 }
 
 func (a *applier) mayYetMove(again cut.Want) bool {
-	return a.logic >= Logic5 && again.Replaces && a.now < a.mayLeaveUntil(again.Part)
+	if a.logic < Logic5 || !again.Replaces {
+		return false
+	}
+	if a.overrun == nil {
+		a.overrun = a.overruns()
+	}
+	return a.now < a.overrun.mayLeaveUntil(again.Part)
 }
 
 // outdateUnfinished holds back the records that may lack this command's late changes, and are not yet complete.
@@ -110,8 +154,8 @@ func (a *applier) outdateUnfinished() {
 	}
 	for _, id := range a.Order {
 		alert := a.Alerts[id]
-		wants := a.lateChanges[alert.Snapshot]
-		if len(wants) == 0 || alert.ByHand != nil && a.logic < Logic5 || alert.State == records.Complete && !slices.ContainsFunc(wants, a.mayBeMoved) {
+		late := a.lateChanges[alert.Snapshot]
+		if late == nil || alert.ByHand != nil && a.logic < Logic5 || alert.State == records.Complete && !late.mayBeMoved {
 			continue
 		}
 		parts := a.Outdated[id].Parts
@@ -120,10 +164,10 @@ func (a *applier) outdateUnfinished() {
 		} else if parts == nil {
 			parts, _ = a.partsOf(alert, alert.Lead)
 		}
-		if !slices.ContainsFunc(wants, func(want cut.Want) bool { return slices.ContainsFunc(parts, want.Meets) }) {
+		if !slices.ContainsFunc(parts, late.meets) {
 			continue
 		}
-		undated := alert.Undated || slices.ContainsFunc(wants, a.mayYetMove)
+		undated := alert.Undated || late.mayYetMove
 		if a.outdate(id, parts); !alert.Checking || undated != alert.Undated {
 			a.revise(id, func(alert *Alert) { alert.Checking, alert.Undated = true, undated })
 		}

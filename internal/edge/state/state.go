@@ -242,8 +242,10 @@ type applier struct {
 	lastPicture picture
 	owedLate    []plan.Part
 	released    *Share
-	// lateChanges is, by snapshot, what it has made wanted again of report-on-change kinds.
-	lateChanges map[string][]cut.Want
+	// overrun is nil until it has been worked out too.
+	overrun overruns
+	// lateChanges is by snapshot.
+	lateChanges map[string]*lateChanges
 }
 
 // Apply applies the command at a ledger index.

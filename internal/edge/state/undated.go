@@ -49,17 +49,31 @@ func (u *Undated) isForgotten(now sample.Time) bool {
 // Span returns the times that may be wrong.
 func (u *Undated) Span() sample.Span { return sample.Span{From: u.Hole.From, To: u.Until} }
 
-// wentBackInto reports whether its source's stamps have gone back over some of a part.
-func (u *Undated) wentBackInto(part plan.Part) bool {
-	twice := sample.Span{From: u.Hole.From, To: u.Reached}
-	return !u.IsMove() && twice.Len() > records.OnTime && slices.Contains(part.Turbines, u.Group.Turbine) && !twice.Clip(part.Span).Empty()
+// twice returns the times over which its source's stamps have gone back.
+func (u *Undated) twice() sample.Span { return sample.Span{From: u.Hole.From, To: u.Reached} }
+
+// overruns is, by turbine, the few of Undated whose sources' stamps have gone back over earlier ones.
+type overruns map[int][]*Undated
+
+func (s *State) overruns() overruns {
+	found := overruns{}
+	for i := range s.Undated {
+		if u := &s.Undated[i]; !u.IsMove() && u.twice().Len() > records.OnTime {
+			found[u.Group.Turbine] = append(found[u.Group.Turbine], u)
+		}
+	}
+	return found
 }
 
 // mayLeaveUntil returns until when samples may be moved out of some parts into which their stamps have gone back, or zero.
-func (s *State) mayLeaveUntil(parts ...plan.Part) (until sample.Time) {
-	for i := range s.Undated {
-		if u := &s.Undated[i]; slices.ContainsFunc(parts, u.wentBackInto) {
-			until = max(until, u.Settled+records.LongestDoubt)
+func (o overruns) mayLeaveUntil(parts ...plan.Part) (until sample.Time) {
+	for i := 0; i < len(parts) && len(o) > 0; i++ {
+		for _, turbine := range parts[i].Turbines {
+			for _, u := range o[turbine] {
+				if !u.twice().Clip(parts[i].Span).Empty() {
+					until = max(until, u.Settled+records.LongestDoubt)
+				}
+			}
 		}
 	}
 	return until
@@ -107,6 +121,7 @@ func byHole(list []Undated) map[records.Skip][]*Undated {
 
 func (a *applier) noteUndated(reported []Undated) {
 	replacing := byHole(reported)
+	a.overrun = nil
 	a.Undated = slices.DeleteFunc(slices.Clone(a.Undated), func(old Undated) bool {
 		isOfAnotherClock := old.Until > a.now+2*sample.Minute // The edges' were ahead.
 		hasLapsed := !old.IsMove() && (old.isForgotten(a.now) || isOfAnotherClock)
