@@ -3,6 +3,7 @@ package edge
 import (
 	"cmp"
 	"context"
+	"runtime"
 	"slices"
 	"sync"
 
@@ -42,6 +43,8 @@ func (e *Edge) newReaders() *direct.Readers {
 		Spool:     e.opts.FS.PathJoin(e.opts.Settings.Data, datadir.Spool),
 		Table:     e.table.Load,
 		Protocols: protocols,
+		Cores:     e.opts.Cores,
+		Yield:     runtime.Gosched,
 		Ask: func(ctx context.Context, edge string) (map[direct.ID]direct.Status, error) {
 			return statuses.Call(ctx, edge, struct{}{})
 		},

@@ -43,7 +43,11 @@ type received struct {
 	stream  *spool.Stream
 	// fitting is that by whose places it goes.
 	fitting *fitting
-	isEnd   bool
+	// bytes is what it counts for in the edge's load.
+	bytes int64
+	// isUnbroken says that its connection has counted as live ever since the message before, however long that was.
+	isUnbroken bool
+	isEnd      bool
 }
 
 // connection keeps a device connected, and is the Line of its Protocol.
@@ -54,10 +58,11 @@ type connection struct {
 	// record puts a message in the spool.
 	record func(*received)
 	inbox  chan *received
-	// waiting counts the readings in that. taken signals that it has fallen.
-	waiting atomic.Int64
-	taken   chan struct{}
-	rooms   chan []Reading // Of messages that have been let go.
+	// waiting counts the readings in that, and held the bytes of all that have not been let go. taken signals that there may be room.
+	waiting, held atomic.Int64
+	taken         chan struct{}
+	load          *load
+	rooms         chan []Reading // Of messages that have been let go.
 	// hasClock says that the device dates its messages itself.
 	hasClock bool
 	// fitting is its reader's latest.
@@ -68,9 +73,13 @@ type connection struct {
 	connected, heard   sample.Time // The first is zero between connections.
 	pace, started, lag sample.Time
 	began              sample.Time
-	problem            string
-	warnings           []string
-	gaps               gaps
+	// awaited is since when it has waited for the device, or sample.Forever while it waits for its reader.
+	// hasLapsed says that one such wait since the last message has been too long for it to be live.
+	awaited   sample.Time
+	hasLapsed bool
+	problem   string
+	warnings  []string
+	gaps      gaps
 }
 
 // run closes the inbox when the context has ended.
@@ -116,6 +125,7 @@ func (c *connection) Deliver(m Message) {
 	at := min(now, c.heard+m.Span.Len()+slack)
 	sampled := at
 	c.measureLag(&m, now)
+	isUnbroken := c.connected != 0 && c.problem == "" && !c.hasLapsed && c.isAnswered(now)
 	if c.connected == 0 {
 		c.connected, c.began, at, sampled = now, m.Span.To, now, now
 		for _, r := range m.Readings {
@@ -137,13 +147,45 @@ func (c *connection) Deliver(m Message) {
 	}
 	c.heard, c.pace, c.problem = at, m.Pace, ""
 	r := &received{Message: m, read: now, at: at, sampled: sampled, lag: c.lag, epoch: epoch, connected: c.connected, began: c.began, fitting: c.reads}
+	r.bytes, r.isUnbroken, c.awaited, c.hasLapsed = bytesOf(m.Readings), isUnbroken, at, false
 	c.mu.Unlock()
 	c.record(r)
 	c.waiting.Add(int64(len(r.Readings)))
-	c.inbox <- r
-	for c.waiting.Load() > mostWaiting {
+	c.hold(r.bytes)
+	if c.isFull() || len(c.inbox) == cap(c.inbox) {
+		c.setAwaited(sample.Forever)
+		defer func() { c.setAwaited(sample.Now()) }()
+	}
+	for c.inbox <- r; c.isFull(); {
 		<-c.taken
 	}
+}
+
+func (c *connection) isFull() bool {
+	return c.waiting.Load() > mostWaiting || c.load.isOver(c.held.Load()) && c.ctx.Err() == nil
+}
+
+func (c *connection) hold(bytes int64) {
+	c.held.Add(bytes)
+	c.load.hold(bytes)
+}
+
+func (c *connection) setAwaited(since sample.Time) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	c.awaited = since
+}
+
+func (c *connection) Receiving() {
+	now := sample.Now()
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	c.awaited, c.hasLapsed = now, c.hasLapsed || !c.isAnswered(now)
+}
+
+// isAnswered reports whether the device is not overdue. It needs the mutex held.
+func (c *connection) isAnswered(now sample.Time) bool {
+	return now-c.awaited <= patience(c.pace)+c.load.grace(c.awaited)
 }
 
 // noteTaken takes each message that leaves the inbox.
@@ -172,8 +214,10 @@ func (c *connection) Room() []Reading {
 	}
 }
 
-// giveBack takes the readings of a message that has been let go, unless they have the room of a backlog's.
-func (c *connection) giveBack(readings []Reading) {
+// giveBack takes a message that has been let go. It keeps its room, unless that is a backlog's.
+func (c *connection) giveBack(m *received) {
+	c.hold(-m.bytes)
+	readings := m.Readings
 	if cap(readings) > min(2*len(readings), mostCompared) {
 		return
 	}
@@ -236,8 +280,8 @@ func (c *connection) status(now sample.Time) Status {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	isSound := c.connected != 0 && c.problem == ""
-	live := isSound && (now-c.heard <= patience(c.pace) || len(c.inbox) > 0)
-	return Status{Live: live, Settled: live && now-c.connected >= settlesAfter, Stalled: isSound && !live, Gaps: c.gaps.lately(now)}
+	live := isSound && (c.isAnswered(now) || len(c.inbox) > 0)
+	return Status{Live: live, Behind: live && (c.load.isBusy() || c.awaited == sample.Forever), Settled: live && now-c.connected >= settlesAfter, Stalled: isSound && !live, Gaps: c.gaps.lately(now)}
 }
 
 func patience(pace sample.Time) sample.Time { return 2*pace + slack }

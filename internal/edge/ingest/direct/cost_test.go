@@ -73,6 +73,12 @@ func newBusyFarm(t *testing.T, sheet string) *busyFarm {
 
 // start runs the owner "a" or the standby "b". That gets each step's message once a function has returned.
 func (f *busyFarm) start(name string, await func(ctx context.Context, of sample.Time) bool) *meter {
+	readers, m := f.newReaders(name, await)
+	f.run(readers)
+	return m
+}
+
+func (f *busyFarm) newReaders(name string, await func(ctx context.Context, of sample.Time) bool) (*Readers, *meter) {
 	inputs := f.OwnField()
 	m := &meter{Sink: inputs.Sink}
 	inputs.Sink = m
@@ -101,10 +107,13 @@ func (f *busyFarm) start(name string, await func(ctx context.Context, of sample.
 			return &route.Table{Self: name, Farm: 1, Catalog: f.Catalog(), View: view, Lanes: map[int][]route.Lane{1: {lane}}}
 		},
 	})
+	return readers, m
+}
+
+func (f *busyFarm) run(readers *Readers) {
 	var running sync.WaitGroup
 	running.Go(func() { readers.Run(f.t.Context()) })
 	f.t.Cleanup(running.Wait)
-	return m
 }
 
 func lateBy(late sample.Time) func(context.Context, sample.Time) bool {

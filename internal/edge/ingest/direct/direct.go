@@ -20,6 +20,8 @@ type Protocol func(ctx context.Context, d *Device, line Line) error
 type Line interface {
 	// Deliver takes the message as its own. It waits while the farm is behind.
 	Deliver(Message)
+	// Receiving says that more of a message has come.
+	Receiving()
 	// Room returns an empty list for a message's readings, which may have no room yet.
 	Room() []Reading
 	// Interrupted says that messages have stopped, but may yet go on with none missed.
@@ -39,6 +41,8 @@ type Message struct {
 	Ahead sample.Time
 	// Pace is how soon the next message is due, even if it has no readings.
 	Pace sample.Time
+	// IsPart says that more readings of its span are to come. The next message then begins where this one does.
+	IsPart bool
 	// Confirms says that each report-on-change value which has no reading still holds.
 	Confirms bool
 	// Lacks, unless empty, says why some of the span's readings are missing.
@@ -49,6 +53,14 @@ type Message struct {
 	Unread Set
 	// Logged, unless nil, is set once the message is on this edge's disk, or the farm has it. The device may be told so only then.
 	Logged *atomic.Bool
+}
+
+// completes returns the end of the time that has no more readings to come.
+func (m *Message) completes() sample.Time {
+	if m.IsPart {
+		return m.Span.From
+	}
+	return m.Span.To
 }
 
 // Reading is one sample.

@@ -15,6 +15,9 @@
 // If an import has changed a sensor's register, node, scale or address meanwhile, what it read of
 // that sensor after the import is left out.
 //
+// None of that is done for a writer that is only short of time, and still in reach. Its messages are then written once, in order,
+// and the standby just holds its own (load.go). Once an edge holds too much, its fullest connections wait, and leave the rest in their devices' queues.
+//
 // After an import, both old connections go on for a few seconds with the sensors whose node or
 // register is unchanged, unless the address or a certificate has gone.
 // If only some of its nodes change, the edges keep their OPC UA sessions.

@@ -87,6 +87,6 @@ func (r *reader) noteSecured(v *rivals) {
 		if m.isSecured = m.isSecured || m.kept || v.haveKept(m); !m.isSecured {
 			return
 		}
-		r.secured = m.Span.To
+		r.secured = m.completes()
 	}
 }

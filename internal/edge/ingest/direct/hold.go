@@ -4,6 +4,7 @@ import (
 	"context"
 	"slices"
 
+	"github.com/windsnap/windsnap/internal/base/chans"
 	"github.com/windsnap/windsnap/internal/edge/sched"
 	"github.com/windsnap/windsnap/internal/sample"
 )
@@ -34,6 +35,8 @@ type held struct {
 	// isReported says that its first values need no report of their own.
 	isReported bool
 	excuses    map[miss]*excuse
+	// parts is nil unless its span has come in parts.
+	parts *parts
 	// changed has the report-on-change sensors of its readings. It is nil until that is first asked.
 	changed []int32
 
@@ -92,7 +95,7 @@ func (r *reader) due(v *rivals, now sample.Time) (from, to int) {
 	defer r.mu.Unlock()
 	for i, m := range r.held {
 		age := now - m.at
-		if age < leastHold {
+		if age < leastHold || v.willKeep(m) && !m.written {
 			break
 		}
 		m.kept = m.kept || v.haveKept(m)
@@ -116,7 +119,7 @@ func (r *reader) unattended(v *rivals, now sample.Time) (from, to int) {
 		if v.haveWriter() { // A server that seldom publishes gives the writer the same samples that much later.
 			age -= max(0, min(m.Pace, leastHold)-copyAfter)
 		}
-		if age < copyWith || age < copyAfter && to == 0 {
+		if age < copyWith || age < copyAfter && to == 0 || v.willKeep(m) && !m.written {
 			break
 		}
 		if r.owes(m) || !m.offered && !m.kept && !v.haveKept(m) && !v.haveInHand(m) {
@@ -162,9 +165,10 @@ func (r *reader) release(now sample.Time) {
 		if m.Logged != nil {
 			m.Logged.Store(true)
 		}
-		r.line.giveBack(m.Readings)
+		r.line.giveBack(m.received)
 	}
 	r.held = slices.Delete(r.held, 0, n)
+	chans.Signal(r.line.taken)
 }
 
 // latest is a sensor's last reading among some messages.
@@ -209,7 +213,7 @@ func (r *reader) await(messages []*held, share Set, b *batch) {
 		for _, m := range messages {
 			switch {
 			case err == nil && isAll:
-				m.kept, r.kept = true, r.with(r.kept, m)
+				r.noteKept(m)
 			case err == nil && isCopy:
 				m.isSecured = true
 			case err == nil && m.fitting == fitted:
@@ -224,7 +228,7 @@ func (r *reader) await(messages []*held, share Set, b *batch) {
 
 // with adds a message to some spans of a Status, unless it lacks more than that says. It needs the mutex held.
 func (r *reader) with(spans sample.Spans, m *held) sample.Spans {
-	if m.Lacks == "" && !m.regains && m.Unread.minus(r.unread) == "" {
+	if m.Lacks == "" && !m.IsPart && !m.regains && m.Unread.minus(r.unread) == "" {
 		spans = spans.Add(m.Span)
 	}
 	return spans[max(0, len(spans)-mostSpans):]

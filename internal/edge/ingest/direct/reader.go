@@ -76,12 +76,15 @@ type reader struct {
 	isDropped  bool
 	// attended is the time up to which it has seen to the messages that were read.
 	attended atomic.Int64
+	// isAtGate says that it waits for the farm to take a backlog.
+	isAtGate atomic.Bool
 
 	mu sync.Mutex
 	// share has the sensors that it writes as they come: all if it is writing, and else those that the writer does not read.
 	share Set
 	// whole says that the farm has been given all that is held of those, so that the next message can just be added.
 	writing, whole bool
+	parts          *parts // Of the span that is coming, or nil.
 	// These are as in a Status. Only run changes vouched and unread.
 	read, kept                           sample.Spans
 	unread                               Set
@@ -95,7 +98,7 @@ func newReader(ctx context.Context, all *Readers, d *Device) *reader {
 	r.made = make([]lastMade, len(d.Sensors))
 	r.line = &connection{inbox: make(chan *received, 16), taken: make(chan struct{}, 1), rooms: make(chan []Reading, 8), heard: sample.Now(), log: all.Inputs.Log.With("turbine", d.Turbine, "address", d.Address.String())}
 	r.attended.Store(int64(sample.Now()))
-	r.line.hasClock = d.Protocol == catalog.OPCUA
+	r.line.load, r.line.hasClock = &all.load, d.Protocol == catalog.OPCUA
 	r.line.fitting.Store(newFitting(d, change{}))
 	r.line.record = func(m *received) {
 		m.catalog = r.version.Load()
@@ -130,6 +133,7 @@ func (r *reader) status() Status {
 	defer r.mu.Unlock()
 	s.Writing, s.Vouched, s.Unsettled, s.Digest = r.writing && s.Live, r.vouched, r.unsettled, r.digest
 	s.Read, s.Kept, s.Unread, s.Through = slices.Clone(r.read), slices.Clone(r.kept), []byte(r.unread), r.through
+	s.Behind = s.Behind || s.Live && r.isAtGate.Load()
 	s.Secured, s.UnreadBefore = r.secured, r.earlier.unreadBefore(r.unread)
 	return s
 }
@@ -145,6 +149,9 @@ func (r *reader) isInUse() bool {
 // run returns when the connection has been hung up, and either nothing is held or ctx has ended.
 func (r *reader) run(ctx context.Context) {
 	defer r.hangUp()
+	r.all.load.readers.Add(1)
+	defer r.all.load.readers.Add(-1)
+	defer func() { r.line.hold(-r.line.held.Load()) }()
 	looks := time.NewTicker(100 * time.Millisecond)
 	defer looks.Stop()
 	for inbox := r.line.inbox; inbox != nil || len(r.held) > 0 && ctx.Err() == nil; {
@@ -198,13 +205,15 @@ func (r *reader) take(ctx context.Context, m *held) {
 	v := r.awaitRivals(ctx, m)
 	r.noteUnread(m, &v)
 	r.noteMade(ctx, m)
-	wasLive, isFresh := m.read-r.heard <= patience(m.Pace), sample.Now()-m.at <= patience(m.Pace)
+	wasLive := m.read-r.heard <= patience(m.Pace) || m.isUnbroken
+	isFresh := sample.Now()-m.at <= patience(m.Pace) || m.isUnbroken && r.all.load.grace(m.at) > 0
 	r.held, r.heard = append(r.held, m), m.at
 	if !wasLive {
 		r.liveFrom = m.at
 	}
 
 	r.mu.Lock()
+	r.noteParts(m)
 	r.standsIn = r.standsIn && wasLive && !r.writing && !v.haveWriter()
 	goesOn := r.writing && wasLive && !v.shouldStop()
 	mustWait := !r.writing && v.hasStalled && m.at-r.liveFrom < stalledPatience
@@ -228,7 +237,7 @@ func (r *reader) take(ctx context.Context, m *held) {
 	}
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	r.read, r.through = r.with(r.read, m), m.Span.To
+	r.read, r.through = r.with(r.read, m), m.completes()
 }
 
 // standbyShare is for one that is not writing. If it has had to copy while it hears no writer, that may have ended, and the values with it.
@@ -253,7 +262,7 @@ func (r *reader) mustVouch(m *held, v *rivals) bool {
 // end is for a connection that was last heard at some time.
 func (r *reader) end(ctx context.Context, heard sample.Time) {
 	r.mu.Lock()
-	r.writing, r.whole, r.share = false, false, ""
+	r.writing, r.whole, r.share, r.parts = false, false, "", nil
 	r.loseUnkept()
 	if len(r.owed) > 0 {
 		r.unsettled = sample.Now()

@@ -10,7 +10,6 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
-	"github.com/windsnap/windsnap/internal/base/chans"
 	"github.com/windsnap/windsnap/internal/catalog"
 	"github.com/windsnap/windsnap/internal/edge/ingest/direct/spool"
 	"github.com/windsnap/windsnap/internal/edge/ingest/field"
@@ -33,6 +32,9 @@ type Options struct {
 	// Table gives the routing, or nil before there is any.
 	Table     func() *route.Table
 	Protocols map[string]Protocol
+	// Cores is how many processors the edge has. Yield, if set, returns once the work that waits for one has had a turn.
+	Cores int
+	Yield func()
 	// Ask returns another edge's Statuses.
 	Ask func(ctx context.Context, edge string) (map[ID]Status, error)
 }
@@ -43,6 +45,7 @@ type Readers struct {
 	spool      *spool.Spool
 	work       sync.WaitGroup
 	hasDevices atomic.Bool
+	load       load
 	// epoch is that of the last view which had this edge. A reader's samples rank by it, once that has followed the last import.
 	epoch atomic.Uint64
 
@@ -66,14 +69,18 @@ type peer struct {
 	statuses map[ID]Status
 	asked    sample.Time // When it was asked for those.
 	isAsked  bool
+	// hasFailed says that it has been asked in vain since.
+	hasFailed bool
 }
 
 // New returns readers that do nothing until they are run.
 func New(options Options) *Readers {
-	return &Readers{
+	all := &Readers{
 		Options: options, readers: map[ID]*reader{}, outdated: map[ID][]*reader{}, relieved: map[ID][]Status{},
 		peers: map[string]*peer{}, gaps: map[ID]gaps{}, unsettled: map[ID]sample.Time{},
 	}
+	all.load.mostHeld, all.load.woke = int64(max(2, options.Cores))*heldPerCore, func() sample.Time { return all.Inputs.Stalls.Woke() }
+	return all
 }
 
 // Run reads the devices that are placed on this edge, until ctx ends.
@@ -82,7 +89,7 @@ func (all *Readers) Run(ctx context.Context) {
 	defer closeSpool()
 	defer all.work.Wait()
 	keepGaps := sync.OnceFunc(func() { all.work.Go(func() { all.keepGaps(ctx) }) })
-	for chans.Sleep(ctx, lookEvery) {
+	for all.load.awaitLook(ctx, all.Yield) {
 		table := all.Table()
 		if table == nil {
 			continue
@@ -162,7 +169,7 @@ func (all *Readers) askPeers(ctx context.Context, table *route.Table) {
 			all.learnGaps(statuses)
 			all.mu.Lock()
 			defer all.mu.Unlock()
-			if p.isAsked = false; err == nil {
+			if p.isAsked, p.hasFailed = false, err != nil; err == nil {
 				p.statuses, p.asked = statuses, asked
 			}
 		})

@@ -27,6 +27,8 @@ type rivals struct {
 	fresh []Status
 	// atWork has those of them that are a writer's, and no older than inHandFor.
 	atWork []Status
+	// behind has those of the fresh ones that are left to write their messages, however late.
+	behind []Status
 	// older has the last of each other such edge.
 	older []Status
 	// hasStalled says that one of them has. vouched and unsettled are the latest of any.
@@ -66,6 +68,8 @@ func (r *reader) rivals(now sample.Time) rivals {
 	v := rivals{isPlaced: own.isPlaced(), allSettled: true, pendingFrom: sample.Forever, unsettled: all.unsettled[r.ID]}
 	add := func(other rank, s Status, asked sample.Time) {
 		s, isOutdated := r.inTermsOf(s)
+		// An owner that has time makes up for a slow edge, whose lane it has been given.
+		s.Behind = s.Behind && other.isAbove(own) || s.Live && all.load.isBusy()
 		isPlaced := other.isPlaced()
 		if isOutdated {
 			other.imports, v.allSettled = max(other.imports, 1), v.allSettled && !isPlaced
@@ -73,14 +77,18 @@ func (r *reader) rivals(now sample.Time) rivals {
 		v.add(&s, s.Digest == r.digest, isPlaced, other.isAbove(own), asked, now)
 	}
 	for edge, p := range all.peers {
-		if now-p.asked > freshFor {
-			v.lostTouch = max(v.lostTouch, p.asked)
+		asked := p.asked
+		if (p.statuses[r.ID].Behind || all.load.isBusy()) && !p.hasFailed && asked > all.load.woke() {
+			asked = now // Answers are slow, and the mesh fails a call to an edge that has gone.
+		}
+		if now-asked > freshFor {
+			v.lostTouch = max(v.lostTouch, asked)
 		}
 		if edge != table.Self {
-			add(rankOf(edge, 0), p.statuses[r.ID], p.asked)
+			add(rankOf(edge, 0), p.statuses[r.ID], asked)
 		}
 		for i, s := range p.statuses[r.ID].Outdated {
-			add(rankOf(edge, 1+i), s, p.asked)
+			add(rankOf(edge, 1+i), s, asked)
 		}
 	}
 	if latest := all.readers[r.ID]; own.imports > 0 && latest != nil {
@@ -120,6 +128,9 @@ func (v *rivals) add(s *Status, isAlike, isPlaced, isHigher bool, asked, now sam
 	if isFresh && (isAlike || s.Digest == 0 && len(s.Kept) > 0) {
 		if v.fresh = append(v.fresh, *s); s.Writing && now-asked <= inHandFor {
 			v.atWork = append(v.atWork, *s)
+		}
+		if s.Behind && (s.Writing || isHigher) {
+			v.behind = append(v.behind, *s)
 		}
 	}
 	if s.Unsettled <= now {
@@ -183,6 +194,14 @@ func (v *rivals) haveKept(m *held) bool {
 // haveInHand reports whether a message's time waits only for the disks. A second write would wait for the same.
 func (v *rivals) haveInHand(m *held) bool {
 	return slices.ContainsFunc(v.atWork, func(s Status) bool { return s.Read.Covers(m.reach()) && m.needsNoMore(&s) })
+}
+
+// willKeep reports whether one that is behind has yet to get to a message's time, and has missed nothing on its way there.
+func (v *rivals) willKeep(m *held) bool {
+	return slices.ContainsFunc(v.behind, func(s Status) bool {
+		n := len(s.Read)
+		return n > 0 && s.Read[n-1].From <= m.Span.From && s.Read[n-1].To >= s.Through && s.Secured < m.reach().To && m.needsNoMore(&s)
+	})
 }
 
 // haveRead reports whether they have got all of a sensor's changes in a span. They see to it that the farm does.

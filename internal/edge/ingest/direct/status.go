@@ -14,6 +14,8 @@ type Status struct {
 	// Live says that messages are coming. Settled says that they have been for long enough to take over with no gap.
 	Live, Settled bool `cbor:",omitempty"`
 	Writing       bool `cbor:",omitempty"`
+	// Behind says that it is live, but that its edge or the farm is short of time. It writes its messages as fast as another could.
+	Behind bool `cbor:",omitempty"`
 	// Stalled says that messages have stopped, though the connection shows no fault.
 	Stalled bool `cbor:",omitempty"`
 	// Vouched is when it last vouched for a value, on any connection.

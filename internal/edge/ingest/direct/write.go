@@ -77,7 +77,9 @@ func (b *batch) hasRoom() bool {
 		if b.sinceTurn == 0 || b.sinceTurn >= field.HalfFull {
 			place, b.sinceTurn = b.place, 0
 		}
-		if b.write, b.err = field.InTurn(b.ctx, place, func() (*field.Write, error) { return in.NewWrite(b.Protocol, who) }); b.err == nil {
+		b.isAtGate.Store(true)
+		b.write, b.err = field.InTurn(b.ctx, place, func() (*field.Write, error) { return in.NewWrite(b.Protocol, who) })
+		if b.isAtGate.Store(false); b.err == nil {
 			b.write.HeldSince(cmp.Or(b.came, b.write.Arrived))
 			b.write.Unawaited = true
 			if b.part = b.write.Turbine(0, nil); b.part != nil {

@@ -1,6 +1,7 @@
 package opcua
 
 import (
+	"cmp"
 	"slices"
 
 	"github.com/windsnap/windsnap/internal/edge/ingest/direct"
@@ -92,16 +93,29 @@ func (sub *subscription) noteSampling(m *direct.Message, isWhole bool) {
 	}
 }
 
-// sampledIn returns the rising times in a message's span at which the server was at work.
-func (sub *subscription) sampledIn(m *direct.Message) []sample.Time {
-	times := slices.Concat(sub.sampled, []sample.Time{m.Span.From, m.Span.To})
-	for _, r := range m.Readings {
-		if t := r.Time + sub.sourceLag; !r.Lost && m.Span.Has(t) {
-			times = append(times, t)
+// sampledIn returns the first and the last time at which the server was at work, for each second of a message's span that has any.
+func (sub *subscription) sampledIn(m *direct.Message) (times []sample.Time) {
+	seconds := make([]struct{ first, last sample.Time }, m.Span.Len()/sample.Second+1)
+	add := func(t sample.Time) {
+		if m.Span.From <= t && t <= m.Span.To {
+			s := &seconds[(t-m.Span.From)/sample.Second]
+			s.first, s.last = min(cmp.Or(s.first, t), t), max(cmp.Or(s.last, t), t)
 		}
 	}
-	slices.Sort(times)
-	return slices.Compact(slices.DeleteFunc(times, func(t sample.Time) bool { return t < m.Span.From || t > m.Span.To }))
+	for _, t := range append(sub.sampled, m.Span.From, m.Span.To) {
+		add(t)
+	}
+	for i := range m.Readings {
+		if r := &m.Readings[i]; !r.Lost {
+			add(r.Time + sub.sourceLag)
+		}
+	}
+	for _, s := range seconds {
+		if s.first != 0 {
+			times = append(times, s.first, s.last)
+		}
+	}
+	return times
 }
 
 func (sub *subscription) pausesIn(m *direct.Message) (pauses []sample.Span) {

@@ -27,6 +27,8 @@ const (
 	usualPace      = keepAliveCount * publishEvery
 	// perNotification keeps a server's answer small enough for the library. perMessage bounds what is gathered of a backlog at once.
 	perNotification, perMessage = 20_000, 1 << 20
+	// gatheredFor bounds that in time, since the farm waits meanwhile.
+	gatheredFor = time.Second
 	// mostRepublished is how many notifications in a row are asked for again. With one request at a time, only one can be on its way.
 	mostRepublished = 16
 )
@@ -41,7 +43,8 @@ type subscription struct {
 	next           uint32 // The sequence number that is due.
 	unacknowledged []receipt
 	message        direct.Message
-	isNews         bool // The warnings may have changed, or which items are read.
+	gatheredSince  time.Time // When that first had more to come, or zero.
+	isNews         bool      // The warnings may have changed, or which items are read.
 
 	// former has, for each handle that earlier connections had, its item's place or -1. asks is as in a tenure.
 	former []int32
@@ -230,8 +233,14 @@ func (sub *subscription) take(ctx context.Context, answer *publishResponse) erro
 		return err
 	}
 	// Until a backlog ends, some items' queues have not been read at all.
-	if isWhole := !answer.More && !sub.awaitsBacklog(sub.message.Readings[had:]); isWhole || len(sub.message.Readings) >= perMessage {
+	isWhole := !answer.More && !sub.awaitsBacklog(sub.message.Readings[had:])
+	if !isWhole && sub.gatheredSince.IsZero() {
+		sub.gatheredSince = time.Now()
+	}
+	if isWhole || len(sub.message.Readings) >= perMessage || answer.More && time.Since(sub.gatheredSince) >= gatheredFor {
 		sub.deliver(isWhole)
+	} else {
+		sub.line.Receiving()
 	}
 	return nil
 }
@@ -252,9 +261,11 @@ func (sub *subscription) deliver(isWhole bool) {
 		m.Unread = direct.SetOf(len(sub.items), func(i int) bool { return sub.items[i].wasRefused || sub.items[i].isLost })
 	}
 	sub.isNews, sub.message = false, direct.Message{Span: m.Span, Readings: sub.line.Room(), Unread: m.Unread}
-	m.Pace = sub.pace
+	m.Pace, m.IsPart, sub.gatheredSince = sub.pace, !isWhole, time.Time{}
 	if m.Confirms = isWhole; isWhole {
 		sub.message.Span.From = m.Span.To
+	} else {
+		sub.message.Lacks = m.Lacks
 	}
 	sub.line.Deliver(m)
 }

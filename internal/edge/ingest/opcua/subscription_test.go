@@ -28,6 +28,8 @@ func (*transcript) Room() []direct.Reading { return nil }
 
 func (*transcript) Warn([]string) {}
 
+func (*transcript) Receiving() {}
+
 func (l *transcript) Deliver(m direct.Message) {
 	for _, r := range m.Readings {
 		if seconds := (r.Time - sample.At(noon)).Seconds(); r.Lost {

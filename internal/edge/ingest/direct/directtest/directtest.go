@@ -105,6 +105,9 @@ func (l *Line) Deliver(m direct.Message) {
 	})
 }
 
+// Receiving implements direct.Line.
+func (*Line) Receiving() {}
+
 // Room implements direct.Line.
 func (*Line) Room() []direct.Reading { return nil }
 
