@@ -47,6 +47,8 @@ func (s *sensor) isSpare(i int) bool {
 		return false
 	case s.period == 0:
 		return s.hasTwin(i)
+	case i == 0 || i+1 == len(s.kept) || s.kept[i+1].Farm()-s.kept[i-1].Farm() > longestStep(s.period): // Nearly all are so.
+		return false
 	}
 	// A periodic sensor repeats its values, so the other must also have left no room for one more.
 	l, before, after := &s.kept[i], s.rival(i, -1), s.rival(i, 1)
@@ -133,16 +135,22 @@ func (s *sensor) spares(span sample.Span) (hull sample.Span) {
 	return hull
 }
 
-// withoutSpares returns a report-on-change sensor, to be read only.
+// withoutSpares returns a sensor that is to be read only. It copies no sample unless one is spare.
 func (s *sensor) withoutSpares() *sensor {
 	if !s.hasRivals {
 		return s
 	}
-	rest := &sensor{value: s.value, hasWill: s.hasWill, vague: s.vague, kept: make([]logged, 0, len(s.kept))}
+	rest := &sensor{value: s.value, hasWill: s.hasWill, vague: s.vague}
+	from := 0 // The first after the last spare one.
 	for i := range s.kept {
-		if !s.isSpare(i) {
-			rest.kept = append(rest.kept, s.kept[i])
+		if s.isSpare(i) {
+			rest.kept, from = append(slices.Grow(rest.kept, len(s.kept)-from), s.kept[from:i]...), i+1
 		}
+	}
+	if from == 0 {
+		rest.kept = slices.Clip(s.kept)
+	} else {
+		rest.kept = append(rest.kept, s.kept[from:]...)
 	}
 	return rest
 }
