@@ -31,11 +31,16 @@ func TestTheQuickTimingOfABacklogIsThatOfTheLongWay(t *testing.T) {
 		}
 		from := start + sample.Second + upTo(10*sample.Second)
 		span := sample.Span{From: from, To: from + 1 + upTo(8*sample.Second)}
-		chain := &new(room).chainsIn(entries, shape, span)[0]
-		if chain.allProved(span) {
-			if proved++; gather(entries, shape).timings(span) != nil {
-				t.Fatalf("seed %d: it has caveats", seed)
-			}
+		read := Read(entries, shape, span, false).Caveats
+		if want := gather(entries, shape).timings(span); !reflect.DeepEqual(read, want) {
+			t.Fatalf("seed %d: a read has %+v, want %+v", seed, read, want)
+		}
+		if read == nil {
+			proved++
+		}
+		chain := steady{shape: shape}
+		for i := range entries {
+			chain.add(partOf(&entries[i]))
 		}
 		got, ok := chain.allLate(span)
 		if !ok {

@@ -45,6 +45,27 @@ func (f *frame) fill(cells []cell, sensors int, span sample.Span) bool {
 	return true
 }
 
+func (f *frame) reset() { *f = frame{ends: f.ends[:0], times: f.times[:0], values: f.values[:0]} }
+
+// endHearings ends the column of the next sensor, to whose rising times it adds some others. It keeps one for each time.
+func (f *frame) endHearings(others []sample.Time) {
+	start := 0
+	if len(f.ends) > 0 {
+		start = int(f.ends[len(f.ends)-1])
+	}
+	if f.times = append(f.times, others...); len(others) > 0 {
+		slices.Sort(f.times[start:])
+		f.times = f.times[:start+len(slices.Compact(f.times[start:]))]
+	}
+	f.ends = append(f.ends, uint32(len(f.times)))
+}
+
+// encodeHearings is encode for a frame that has only times.
+func (f *frame) encodeHearings(kind sample.KindID, own *room) []byte {
+	f.values = append(f.values[:0], make([]float64, len(f.times))...)
+	return f.encode(kind, own)
+}
+
 // column returns one sensor's samples.
 func (f *frame) column(sensor int) ([]sample.Time, []float64) {
 	var start uint32

@@ -17,55 +17,15 @@ import (
 // is set: then a span read in parts has the same samples as one read whole.
 // The stretch may share memory with the entries.
 func Read(entries []log.Entry, shape Shape, span sample.Span, heard bool) Stretch {
-	var untimely []cell
-	if heard && !shape.OnChange {
-		untimely, entries = untimelyIn(entries, shape, span), bearingOn(entries, Around(shape, span))
-	}
 	own := roomFor(samplesIn(entries))
-	defer own.leave()
-	chains := own.chainsIn(entries, shape, span)
-	if len(chains) == 0 {
-		return readAny(entries, shape, span, heard, untimely...)
+	stretch, isFlat := own.readFlat(entries, shape, span, heard)
+	if own.leave(); isFlat {
+		return stretch
 	}
-	var parts []Stretch
-	rest, context := span, sample.Span{From: -sample.Forever}
-	for i := range chains {
-		known := chains[i].known
-		chains[i].untimely = untimely
-		chained := chains[i].readIn(own, known, heard)
-		if before := (sample.Span{From: rest.From, To: known.From}); !before.Empty() {
-			context.To = known.From + shape.margin()
-			part := readAny(bearingOn(entries, context), shape, before, heard, untimely...)
-			if part.hasUnprovedBefore(&chained) { // What proves the chain's times may prove those too.
-				context.To = Around(shape, before).To
-				part = readAny(bearingOn(entries, context), shape, before, heard, untimely...)
-			}
-			parts = append(parts, part)
-		}
-		parts = append(parts, chained)
-		rest.From, context = known.To, sample.Span{From: known.To - shape.paceShown(), To: sample.Forever}
+	if !heard || shape.OnChange {
+		return readAny(entries, shape, span, heard)
 	}
-	if !rest.Empty() {
-		parts = append(parts, readAny(bearingOn(entries, context), shape, rest, heard, untimely...))
-	}
-	return joined(parts)
-}
-
-// hasUnprovedBefore reports whether some sensor's times are unverified at a stretch's end, and not at the start of the next.
-func (s *Stretch) hasUnprovedBefore(next *Stretch) bool {
-	goesOn := func(sensor int) bool {
-		return slices.ContainsFunc(next.Caveats, func(c records.Caveat) bool {
-			return c.Timing == records.Unverified && c.Span.Has(s.Span.To+1) && c.First <= sensor && sensor < c.First+c.Count
-		})
-	}
-	for _, c := range s.Caveats {
-		for sensor := c.First; c.Timing == records.Unverified && c.Span.Has(s.Span.To) && sensor < c.First+c.Count; sensor++ {
-			if !goesOn(sensor) {
-				return true
-			}
-		}
-	}
-	return false
+	return readAny(bearingOn(entries, Around(shape, span)), shape, span, heard, untimelyIn(entries, shape, span)...)
 }
 
 // bearingOn leaves out the plain field entries that lie outside a span.
@@ -316,7 +276,7 @@ func (g *group) read(span sample.Span, heard bool) Stretch {
 	if g.sensors == nil && !g.batches.overlap(span) && !g.mayBeRetold(span) {
 		out.Runs, out.Holes = g.batches.join(span), g.batches.holes(span)
 		if heard && g.anyUntimely(span) {
-			out.Heard, out.HeardApart = g.pack(g.hearings(span)), true
+			out.Heard, out.HeardApart = g.batchHearings(span), true
 		}
 		return out
 	}

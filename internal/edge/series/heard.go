@@ -146,6 +146,43 @@ func (g *group) hearings(span sample.Span) [][]sample.Point {
 	return inOrder(heard)
 }
 
+// batchHearings is hearings for a group that has only batches, and returns them as runs.
+func (g *group) batchHearings(span sample.Span) []byte {
+	size := 0
+	for i := range g.batches {
+		size += len(g.batches[i].runs)
+	}
+	own := roomFor(size / usualSize)
+	defer own.leave()
+	own.timely = slices.Grow(own.timely[:0], g.shape.Sensors)[:g.shape.Sensors]
+	heard := own.timely
+	for sensor := range heard {
+		heard[sensor] = heard[sensor][:0]
+	}
+	for i := range g.batches {
+		within := span.Clip(timelyFor(g.batches[i].arrived))
+		if within.Clip(g.batches[i].span).Empty() {
+			continue
+		}
+		for r := range sample.Runs(g.batches[i].runs) {
+			timely := r.Clip(within)
+			for sensor := r.First; sensor < min(r.First+r.Sensors, len(heard)); sensor++ {
+				for row := range timely.Count {
+					heard[sensor] = append(heard[sensor], timely.Time(row))
+				}
+			}
+		}
+	}
+	own.heard.reset()
+	for sensor := range heard {
+		if g.untimely != nil {
+			heard[sensor] = append(heard[sensor], g.untimely[sensor].within(span)...)
+		}
+		own.heard.endHearings(heard[sensor])
+	}
+	return own.heard.encodeHearings(g.shape.Kind, own)
+}
+
 func hearing(t sample.Time) sample.Point {
 	return sample.Point{Time: t, Incarnation: sample.Unnumbered}
 }

@@ -80,9 +80,11 @@ func (s *sensor) overlaid(i int, period sample.Time) *logged {
 	return after
 }
 
+// neighbours is how many samples lie near one, on each side.
+const neighbours = 3
+
 // earlierArrival looks in one direction for a near neighbour of a sample's session that arrived before it.
 func (s *sensor) earlierArrival(i, direction int) *logged {
-	const neighbours = 3
 	for n := 1; n <= neighbours; n++ {
 		j := i + n*direction
 		if j >= 0 && j < len(s.kept) && byArrival(&s.kept[j], &s.kept[i]) < 0 && s.kept[j].Session == s.kept[i].Session {

@@ -1,6 +1,7 @@
 package series
 
 import (
+	"slices"
 	"testing"
 
 	"github.com/windsnap/windsnap/internal/sample"
@@ -21,13 +22,12 @@ func TestNoProofReachesBackToTimesThatWereShownTwice(t *testing.T) {
 	proved := 0
 	for from := 5 * second; from < 8*second; from += 50 * ms {
 		span := between(from, 19*second)
-		for _, chain := range new(room).chainsIn(s.entries, s.shape, span) {
-			if !chain.allProved(chain.known) {
-				continue
-			}
-			if proved++; gather(s.entries, s.shape).timings(chain.known) != nil {
-				t.Errorf("%v has caveats", chain.known)
-			}
+		got := Read(s.entries, s.shape, span, false).Caveats
+		if want := gather(s.entries, s.shape).timings(span); !slices.Equal(got, want) {
+			t.Errorf("%v has the caveats %v, want %v", span, got, want)
+		}
+		if got == nil {
+			proved++
 		}
 	}
 	if proved == 0 {

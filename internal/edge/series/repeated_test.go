@@ -59,7 +59,7 @@ func TestAChainWithResendsGivesWhatAGroupWould(t *testing.T) {
 			from := d.upTo(storyLength)
 			span, heard := between(from, from+200*ms+d.upTo(pick(d, 200*ms, 20*second))), d.oneIn(2)
 			had := found(d.entries, Around(d.shape, span))
-			if tried++; len(new(room).chainsIn(had, d.shape, span)) > 0 {
+			if tried++; isFlat(had, d.shape, span) {
 				chained++
 			}
 			got, want := Read(had, d.shape, span, heard), readAny(had, d.shape, span, heard)

@@ -15,10 +15,11 @@ type room struct {
 	kept    [][]logged
 	packer  column.Packer
 	runs    []byte
-	cells   []cell
+	flat    columns
 	// served and heard are a span's samples and hearings. rows and bytes are for encoding them.
 	served, heard frame
 	hearings      []cell
+	timely        [][]sample.Time // By sensor, for batches.
 	rows          []float64
 	bytes         []byte
 	// These are for sensor.resolve.

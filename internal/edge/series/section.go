@@ -331,6 +331,9 @@ func openBody(body []byte) bodyReader {
 // Decodes, if a test has set it before any work, counts the readings that are decoded.
 var Decodes *atomic.Int64
 
+// nextHasDetails reports false if the next reading differs from the last only in its sensor, time and value.
+func (in *bodyReader) nextHasDetails() bool { return in.data[in.at]&tagDetails != 0 }
+
 func (in *bodyReader) next() bool {
 	if in.done() {
 		return false

@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"iter"
 	"slices"
-	"sync"
 
 	"github.com/windsnap/windsnap/internal/edge/log"
 	"github.com/windsnap/windsnap/internal/sample"
@@ -32,11 +31,6 @@ type steady struct {
 	known sample.Span
 	// Every sensor has come as far as slowest, and none has another sample by due.
 	slowest, due sample.Time
-	// others, if set, gives all the entries around, which may show more of their clock than the chain does.
-	others func() *group
-	around []log.Entry // Those entries.
-	// untimely has the hearings of any entries, at other times than their samples'.
-	untimely []cell
 	// wide stays set once a value has needed a float64, since the codec starts afresh at each change of width.
 	wide       bool
 	hadCaveats bool // In the last span that was read.
@@ -47,46 +41,6 @@ type progress struct{ first, last, step sample.Time }
 
 // margin is how far from a chain's span another entry must lie to have no bearing on it.
 func (shape Shape) margin() sample.Time { return longestStep(shape.Period) + NudgeRoom }
-
-// chainsIn returns the chains that lie in a span, by rising time, each with known cut down to what no other entry bears on.
-// Unless one has all of the span, it leaves out those that are too short to show their sensors' pace.
-func (r *room) chainsIn(entries []log.Entry, shape Shape, span sample.Span) (chains []steady) {
-	margin := shape.margin()
-	near := distinct(entries, shape.Kind, func(e *log.Entry) bool {
-		return e.Span.From < span.To+margin && e.Span.To >= span.From-margin
-	})
-	size := 0
-	for _, e := range near {
-		size += len(e.Data)
-	}
-	if len(near) > 0 && near[0].Form == log.Field && !shape.OnChange {
-		declared := shape.Sensors * int(min(span.Len()/max(1, shape.Period)+1, sample.Time(size))) // Copies take no room.
-		r.cells = slices.Grow(r.cells[:0], min(size/usualSize, 2*declared))
-	}
-	current := steady{shape: shape, cells: r.cells[:0], around: entries, others: sync.OnceValue(func() *group { return r.gather(entries, shape) })}
-	copies := repeated{from: span.From - margin}
-	for _, e := range near {
-		news, isSifted := copies.newsIn(e, &current)
-		if !isSifted || len(news) > 0 {
-			before := current
-			current.decoded = news
-			if _, extends := current.add(partOf(e)); !extends {
-				if copies.reset(); !before.known.Empty() {
-					chains = append(chains, before)
-				}
-			}
-		}
-		current.outside.arrived = 0 // Read finds the hearings of the entries outside.
-		for i := range chains {
-			chains[i].known.To = min(chains[i].known.To, e.Span.From-margin)
-		}
-	}
-	chains = append(chains, current)
-	for i := range chains {
-		chains[i].known = chains[i].known.Clip(span)
-	}
-	return slices.DeleteFunc(chains, func(c steady) bool { return c.known != span && c.known.Len() < shape.paceShown() })
-}
 
 // paceShown is a time within which a chain has all the steps that its sensors' pace is judged from.
 func (shape Shape) paceShown() sample.Time { return (paceSteps + 2) * shape.margin() }
@@ -218,11 +172,6 @@ func (s *steady) cellsOf(e *log.Entry) []cell {
 func (s *steady) read(span sample.Span, heard bool) Stretch {
 	own := roomFor(len(s.cells))
 	defer own.leave()
-	return s.readIn(own, span, heard)
-}
-
-// readIn leaves alone what chainsIn and gather have in the room.
-func (s *steady) readIn(own *room, span sample.Span, heard bool) Stretch {
 	out, served := Stretch{Span: span}, &own.served
 	isFrame := served.fill(s.cells, s.shape.Sensors, span)
 	if isFrame {
@@ -239,7 +188,7 @@ func (s *steady) readIn(own *room, span sample.Span, heard bool) Stretch {
 	if s.guess != 0 {
 		out.Caveats = out.Caveats.Append(s.guess.caveat(0, s.shape.Sensors, span)).Joined()
 	}
-	if !heard || !s.anyUntimely(span) {
+	if !heard || !s.anyUntimely() {
 		return out
 	}
 	if !isFrame {
@@ -256,14 +205,13 @@ func (s *steady) readIn(own *room, span sample.Span, heard bool) Stretch {
 	return out
 }
 
-func (s *steady) anyUntimely(span sample.Span) bool {
-	return slices.ContainsFunc(s.entries, func(e part) bool { return !isTimely(e.Span, e.Arrived) }) ||
-		slices.ContainsFunc(s.untimely, func(c cell) bool { return span.Has(c.at) })
+func (s *steady) anyUntimely() bool {
+	return slices.ContainsFunc(s.entries, func(e part) bool { return !isTimely(e.Span, e.Arrived) })
 }
 
 // hear puts what group.hearings gives in a room's frame for those.
 func (s *steady) hear(span sample.Span, own *room) {
-	own.hearings = append(own.hearings[:0], s.untimely...)
+	own.hearings = own.hearings[:0]
 	for _, e := range s.entries {
 		if !mayBeHeardIn(e.Entry, span) && e.Span.Clip(timelyFor(e.Arrived)).Clip(span).Empty() {
 			continue

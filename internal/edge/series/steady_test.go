@@ -62,7 +62,7 @@ func TestAChainGivesWhatAGroupWould(t *testing.T) {
 				span, heard := between(from, from+1+d.upTo(pick(d, 200*ms, 8*second, 40*second))), d.oneIn(2)
 				had := found(d.entries, Around(d.shape, span))
 				tried++
-				if len(new(room).chainsIn(had, d.shape, span)) > 0 {
+				if isFlat(had, d.shape, span) {
 					chained++
 				}
 				expectSame(t, tell(d.shape, Read(had, d.shape, span, heard)), tell(d.shape, readAny(had, d.shape, span, heard)))

@@ -47,15 +47,14 @@ func (g *group) cameOnTime(l *logged) bool { return max(g.lag(l), -g.lag(l)) <= 
 // timings returns a caveat for all samples in a span but those that are records.AsSent.
 func (g *group) timings(span sample.Span) (list records.Caveats) {
 	for i := range g.sensors {
-		list = g.appendTimings(list, i, span)
+		list = g.appendTimings(list, g.sensors[i].served(), i, span)
 	}
 	return list.Joined()
 }
 
 // appendTimings is timings for one sensor. A sample's word holds until the next sample.
 // It goes back in time, since a sample that came on time speaks for those that led up to it.
-func (g *group) appendTimings(list records.Caveats, sensor int, span sample.Span) records.Caveats {
-	s := g.sensors[sensor].served()
+func (g *group) appendTimings(list records.Caveats, s *sensor, index int, span sample.Span) records.Caveats {
 	lo, hi := s.within(span)
 	last := hi - 1
 	for last >= 0 && !g.cameOnTime(s.firstCopy(&s.kept[last])) && s.leadsOn(last) {
@@ -68,7 +67,7 @@ func (g *group) appendTimings(list records.Caveats, sensor int, span sample.Span
 		if i >= hi || proved && l.Offset == 0 && !l.isUntimed() {
 			continue
 		}
-		c := records.Caveat{First: sensor, Count: 1, Span: s.heldBy(i, g.shape).Clip(span), Offset: l.Offset}
+		c := records.Caveat{First: index, Count: 1, Span: s.heldBy(i, g.shape).Clip(span), Offset: l.Offset}
 		if l.isUntimed() {
 			c.Timing, c.Stall = records.Arrival, g.stalls[l.entry]
 			list = list.Append(c)
@@ -141,7 +140,7 @@ func (s *steady) timings(span sample.Span, hasOffset, hasEverySensor bool) recor
 		own := e.Span.Clip(span)
 		return !own.Empty() && (e.Timing != "" || own.From < e.Arrived-records.OnTime || own.To > e.Arrived+records.OnTime)
 	})
-	if plain && (hasEverySensor || !s.hadCaveats) || s.allProved(span) {
+	if plain && (hasEverySensor || !s.hadCaveats) {
 		s.hadCaveats = false
 		return nil
 	}
@@ -149,14 +148,9 @@ func (s *steady) timings(span sample.Span, hasOffset, hasEverySensor bool) recor
 		s.hadCaveats = true
 		return records.Caveats{late}
 	}
-	var g *group
-	if s.others != nil {
-		g = s.others()
-	} else {
-		old := slices.IndexFunc(s.entries, func(e part) bool { return e.Span.To > span.From-s.shape.margin() })
-		g = &group{shape: s.shape}
-		g.addParts(s.entries[max(0, old):])
-	}
+	old := slices.IndexFunc(s.entries, func(e part) bool { return e.Span.To > span.From-s.shape.margin() })
+	g := &group{shape: s.shape}
+	g.addParts(s.entries[max(0, old):])
 	list := g.timings(span)
 	s.hadCaveats = len(list) > 0
 	return list
@@ -166,10 +160,10 @@ func (s *steady) timings(span sample.Span, hasOffset, hasEverySensor bool) recor
 // A farm that is behind has only those, and must not pay more for them than for live ones.
 func (s *steady) allLate(span sample.Span) (late records.Caveat, ok bool) {
 	margin := s.shape.margin()
-	mayProve := func(e log.Entry) bool {
+	mayProve := func(e part) bool {
 		return e.Span.To > span.From-margin && e.Span.To >= e.Arrived-records.OnTime
 	}
-	if span.Empty() || len(s.entries) > mostTurns || slices.ContainsFunc(s.entries, func(e part) bool { return mayProve(*e.Entry) }) || slices.ContainsFunc(s.around, mayProve) {
+	if span.Empty() || len(s.entries) > mostTurns || slices.ContainsFunc(s.entries, mayProve) {
 		return late, false
 	}
 	late = records.Caveat{Count: s.shape.Sensors, Span: span, Timing: records.Unverified, LeastLag: sample.Forever}
@@ -193,4 +187,11 @@ func (s *steady) allLate(span sample.Span) (late records.Caveat, ok bool) {
 		count(lag)
 	}
 	return late, late.LeastLag > 0
+}
+
+// mostTurns is how many entries a chain's cells can tell apart.
+const mostTurns = 1<<16 - 1
+
+func (s *steady) arrivalOf(c *cell) sample.Time {
+	return s.entries[len(s.entries)-1-int(s.turn-c.turn)].Arrived
 }

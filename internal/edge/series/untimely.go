@@ -30,6 +30,11 @@ func Arrivals(span sample.Span) sample.Span {
 	return sample.Span{From: span.From - Timely, To: span.To}
 }
 
+// hasUntimelyIn reports false if none of an entry's samples was heard in a span, other than at its own time.
+func hasUntimelyIn(e *log.Entry, span sample.Span) bool {
+	return e.Flags&log.Void == 0 && mayBeHeardIn(e, span) && !isTimely(e.Span, e.Arrived)
+}
+
 // untimelyIn returns those hearings of a periodic group in a span, each as a cell with no value.
 func untimelyIn(entries []log.Entry, shape Shape, span sample.Span) (heard []cell) {
 	hear := func(sensor int, at sample.Time) {
@@ -38,10 +43,7 @@ func untimelyIn(entries []log.Entry, shape Shape, span sample.Span) (heard []cel
 			heard = append(heard, c)
 		}
 	}
-	mayHaveSome := func(e *log.Entry) bool {
-		return e.Flags&log.Void == 0 && mayBeHeardIn(e, span) && !isTimely(e.Span, e.Arrived)
-	}
-	for _, e := range distinct(entries, shape.Kind, mayHaveSome) {
+	for _, e := range distinct(entries, shape.Kind, func(e *log.Entry) bool { return hasUntimelyIn(e, span) }) {
 		if e.Form == log.Batch {
 			eachUntimely(batchOf(e, shape.Kind).runs, e.Arrived, hear)
 		}
