@@ -26,7 +26,7 @@ func (w *Weaver) Add(r *Run) {
 		return
 	}
 	if more := r.First + r.Sensors - len(w.open); more > 0 {
-		w.open, w.owners = append(w.open, make([]strand, more)...), append(w.owners, make([]int, more)...)
+		w.open, w.owners = slices.Grow(w.open, more)[:len(w.open)+more], append(w.owners, make([]int, more)...)
 	}
 	s := &w.open[r.First]
 	if s.join(r) {
@@ -50,7 +50,7 @@ func (w *Weaver) Add(r *Run) {
 func (w *Weaver) end(s *strand) {
 	if s.Count > 0 {
 		clear(w.owners[s.First : s.First+s.Sensors])
-		w.data, s.Count = s.Append(w.data), 0
+		w.data, s.Count, s.Quality = s.Append(w.data), 0, nil
 	}
 }
 
@@ -85,7 +85,7 @@ func (r *Run) appendTimes(dst []byte) []byte {
 	return dst
 }
 
-// Bytes returns the encoded runs. Add no more after that.
+// Bytes returns the encoded runs, which are the caller's own. The Weaver is then empty, and keeps only its strands' buffers.
 func (w *Weaver) Bytes() []byte {
 	size := 0
 	for i := range w.open {
@@ -97,5 +97,7 @@ func (w *Weaver) Bytes() []byte {
 	for i := range w.open {
 		w.end(&w.open[i])
 	}
-	return w.data
+	runs := w.data
+	w.data, w.open, w.owners = nil, w.open[:0], w.owners[:0]
+	return runs
 }

@@ -24,9 +24,10 @@ func sensorsRun(first, sensors int, seq uint64, times ...Time) *Run {
 
 func TestWovenRunsHaveEachSensorsSamplesInOrder(t *testing.T) {
 	const sensors = 4
+	var w Weaver
+	var last, lastCopy []byte
 	for seed := range uint64(300) {
 		random := rand.New(rand.NewPCG(seed, 1))
-		var w Weaver
 		var plain []byte
 		now, seq, width := Time(0), uint64(0), 1
 		for range 30 {
@@ -54,6 +55,10 @@ func TestWovenRunsHaveEachSensorsSamplesInOrder(t *testing.T) {
 			seq += uint64(len(times))
 		}
 		woven := w.Bytes()
+		if !slices.Equal(last, lastCopy) {
+			t.Fatalf("seed %d has changed the runs of the one before", seed)
+		}
+		last, lastCopy = woven, slices.Clone(woven)
 		for sensor := range sensors {
 			var got, want []Point
 			for r := range Runs(woven) {
@@ -65,6 +70,25 @@ func TestWovenRunsHaveEachSensorsSamplesInOrder(t *testing.T) {
 			if !slices.Equal(got, want) {
 				t.Fatalf("seed %d: sensor %d has %v, want %v", seed, sensor, got, want)
 			}
+		}
+	}
+}
+
+func TestAWeaverThatIsUsedAgainAllocatesOnlyItsResult(t *testing.T) {
+	for _, messages := range []Time{10, 100} {
+		var runs []*Run
+		for i := range messages {
+			runs = append(runs, sensorsRun(0, 2, uint64(i), 10*i), sensorsRun(2, 3, uint64(i), 10*i+1))
+		}
+		var w Weaver
+		count := testing.AllocsPerRun(20, func() {
+			for _, r := range runs {
+				w.Add(r)
+			}
+			w.Bytes()
+		})
+		if count > 4 { // The race detector adds some.
+			t.Errorf("%d messages take %v allocations", messages, count)
 		}
 	}
 }

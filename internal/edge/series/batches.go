@@ -5,6 +5,7 @@ import (
 	"cmp"
 	"math"
 	"slices"
+	"sync"
 
 	"github.com/windsnap/windsnap/internal/edge/log"
 	"github.com/windsnap/windsnap/internal/sample"
@@ -130,7 +131,7 @@ func (list batches) join(span sample.Span) []byte {
 	if count == 1 && only.span.Clip(span) == only.span {
 		return only.runs
 	}
-	var joined sample.Weaver
+	joined := weavers.Get().(*sample.Weaver)
 	for i := range list {
 		if list[i].span.Clip(span).Empty() {
 			continue
@@ -140,8 +141,15 @@ func (list batches) join(span sample.Span) []byte {
 			joined.Add(&part)
 		}
 	}
-	return joined.Bytes()
+	const long = 256 << 10
+	runs := joined.Bytes()
+	if len(runs) < long { // Live samples would keep one stretched for good.
+		weavers.Put(joined)
+	}
+	return runs
 }
+
+var weavers = sync.Pool{New: func() any { return new(sample.Weaver) }}
 
 // points returns each sensor's samples in a span, in order of arrival.
 func (list batches) points(span sample.Span, sensors int) [][]sample.Point {
