@@ -1,6 +1,9 @@
 package trend
 
-import "math"
+import (
+	"encoding/binary"
+	"math"
+)
 
 const radiansPerDegree = math.Pi / 180
 
@@ -17,7 +20,31 @@ type Sum struct {
 
 // AddOnLine is Add for a sample on a Line. It is small enough to be inlined.
 func (s *Sum) AddOnLine(v float64) {
-	if s.weight == 0 {
+	v = s.note(v, s.weight == 0)
+	s.weight++
+	s.a += v
+	s.b += v * v
+}
+
+// AddRows is AddOnLine for the finite values of a table of little-endian float32s, with a sum for each of its first columns.
+func AddRows(sums []Sum, values []byte, columns int) {
+	const notFinite = 0x7f800000
+	for column := range sums {
+		s := &sums[column]
+		weight, a, b := s.weight, s.a, s.b // In memory, each sample would wait for the last one's stores.
+		for at := 4 * column; at+4 <= len(values); at += 4 * columns {
+			if bits := binary.LittleEndian.Uint32(values[at : at+4]); bits&notFinite != notFinite {
+				v := s.note(float64(math.Float32frombits(bits)), weight == 0)
+				weight, a, b = weight+1, a+v, b+v*v
+			}
+		}
+		s.weight, s.a, s.b = weight, a, b
+	}
+}
+
+// note takes a value into the extremes, and returns its distance from the first.
+func (s *Sum) note(v float64, isFirst bool) float64 {
+	if isFirst {
 		s.first, s.min, s.max = v, v, v
 	}
 	if v < s.min {
@@ -25,10 +52,7 @@ func (s *Sum) AddOnLine(v float64) {
 	} else if v > s.max {
 		s.max = v
 	}
-	v -= s.first
-	s.weight++
-	s.a += v
-	s.b += v * v
+	return v - s.first
 }
 
 // Add takes a finite value, whose weight must be above zero.

@@ -1,6 +1,7 @@
 package trend
 
 import (
+	"encoding/binary"
 	"math"
 	"math/rand/v2"
 	"reflect"
@@ -111,4 +112,23 @@ func FuzzRows(f *testing.F) {
 			}
 		}
 	})
+}
+
+func TestRowsSumToTheSameBitsAsTheirSamples(t *testing.T) {
+	rng := rand.New(rand.NewPCG(1, 1))
+	const columns = 4
+	got, want := make([]Sum, columns-1), make([]Sum, columns-1)
+	for range 200 {
+		var values []byte
+		for cell := range columns * rng.IntN(12) {
+			v := []float64{math.NaN(), math.Inf(-1), rng.NormFloat64(), 1e6 + rng.Float64()}[rng.IntN(4)]
+			values = binary.LittleEndian.AppendUint32(values, math.Float32bits(float32(v)))
+			if column := cell % columns; column < len(want) && IsGood(v, 0) {
+				want[column].AddOnLine(float64(float32(v)))
+			}
+		}
+		if AddRows(got, values, columns); !slices.Equal(got, want) {
+			t.Fatalf("got %v, want %v", got, want)
+		}
+	}
 }

@@ -2,8 +2,6 @@ package trending
 
 import (
 	"cmp"
-	"encoding/binary"
-	"math"
 	"slices"
 
 	"github.com/windsnap/windsnap/internal/edge/log"
@@ -110,16 +108,7 @@ func (t *tally) addRun(r *sample.Run) {
 		}
 		return
 	}
-	sums := t.sums[r.First:][:sensors]
-	for row := range r.Count {
-		values := r.Values[4*row*r.Sensors:][:4*sensors]
-		for i := range sums {
-			const notFinite = 0x7f800000
-			if bits := binary.LittleEndian.Uint32(values[4*i:]); bits&notFinite != notFinite {
-				sums[i].AddOnLine(float64(math.Float32frombits(bits)))
-			}
-		}
-	}
+	trend.AddRows(t.sums[r.First:][:sensors], r.Values, r.Sensors)
 }
 
 // addHeld sums a report-on-change group's whole period, from a stretch that begins plan.Stale before it.
