@@ -109,18 +109,33 @@ func Runs(data []byte) iter.Seq2[*Run, []byte] {
 // ByKind is Runs for a caller that only sorts them. It allocates nothing.
 func ByKind(data []byte) iter.Seq2[KindID, []byte] {
 	return func(yield func(KindID, []byte) bool) {
-		var r Run
 		for rest := data; len(rest) > 0; {
-			n, err := r.Parse(rest)
-			if err != nil {
-				panic(err)
-			}
-			if !yield(r.Kind, rest[:n]) {
+			n := RunSize(rest)
+			if !yield(KindID(le.Uint16(rest)), rest[:n]) {
 				return
 			}
 			rest = rest[n:]
 		}
 	}
+}
+
+// RunSize returns that of the first of some encoded runs that were checked on their way in. It can't be a Frame.
+func RunSize(data []byte) int {
+	flags, sensors, rows := le.Uint16(data[6:]), int(le.Uint16(data[4:])), int(le.Uint32(data[8:]))
+	if flags >= flagQuality<<1 {
+		panic(ErrMalformed)
+	}
+	row := 4 * sensors
+	if flags&flagWide != 0 {
+		row *= 2
+	}
+	if flags&flagTimes != 0 {
+		row += 8
+	}
+	if flags&flagQuality != 0 {
+		row += sensors
+	}
+	return HeaderSize + rows*row
 }
 
 // Builder concatenates runs, joining each to the one before where it continues it.

@@ -95,16 +95,29 @@ func SectionBody(section []byte) []byte { return section[sectionHeader:] }
 // Sections ranges over the parts of the data, each of one kind. A kind may have several.
 // Any of them, joined in order, are the data of an entry of the same form.
 func (e *Entry) Sections() iter.Seq2[sample.KindID, []byte] {
-	if e.Form == Batch {
-		return sample.ByKind(e.Data)
+	return func(yield func(sample.KindID, []byte) bool) { // One for both forms is inlined, so ranging over it allocates nothing.
+		for rest := e.Data; len(rest) > 0; {
+			end := e.Form.sectionSize(rest)
+			if !yield(sample.KindID(le.Uint16(rest)), rest[:end]) {
+				return
+			}
+			rest = rest[end:]
+		}
 	}
-	return e.FieldSections
 }
 
-// FieldSections is Sections for a Field entry. Ranging over it allocates nothing.
+// sectionSize returns that of the first in some data. Both forms' begin with their kind.
+func (f Form) sectionSize(data []byte) int {
+	if f == Batch {
+		return sample.RunSize(data)
+	}
+	return sectionHeader + int(le.Uint32(data[2:]))
+}
+
+// FieldSections is Sections for a Field entry.
 func (e *Entry) FieldSections(yield func(sample.KindID, []byte) bool) {
 	for rest := e.Data; len(rest) > 0; {
-		end := sectionHeader + int(le.Uint32(rest[2:]))
+		end := Field.sectionSize(rest)
 		if !yield(sample.KindID(le.Uint16(rest)), rest[:end]) {
 			return
 		}

@@ -18,18 +18,35 @@ const afresh = 0x80
 // header is a run's, as words.
 type header [sample.HeaderSize / 8]uint64
 
-// keptBytes is by a word's two bits of the tag. tagFor is by its number of significant bits.
+// keptBytes and keptMask are by a word's two bits of the tag.
 var (
 	keptBytes = [4]int{4, 3, 2, 0}
 	keptMask  = [4]uint32{1<<32 - 1, 1<<24 - 1, 1<<16 - 1, 0}
-	tagFor    = func() (tags [64]byte) {
-		tags[0] = 3 // So a constant value leaves no sector of zeros, which would look like a torn write.
-		for n := 1; n <= 32; n++ {
-			tags[n] = byte(min(2, (32-n)/8))
-		}
-		return tags
-	}()
 )
+
+// pair is how two words are squeezed. From its lowest byte up: the bits that are kept of the first, the bytes of both, and their part of the tag.
+type pair uint32
+
+func (p pair) size() int { return int(p >> 8 & 15) }
+func (p pair) tag() byte { return byte(p >> 16) }
+
+// pairs is by which of their eight bytes are not zero.
+var pairs = func() (all [256]pair) {
+	// A word of zeros keeps nothing. So a constant value leaves no sector of zeros, which would look like a torn write.
+	tagOf := func(used int) int { return [...]int{3, 2, 2, 1, 0}[bits.Len(uint(used))] }
+	for used := range all {
+		a, b := tagOf(used&15), tagOf(used>>4)
+		all[used] = pair(8*keptBytes[a] | (keptBytes[a]+keptBytes[b])<<8 | (a|b<<2)<<16)
+	}
+	return all
+}()
+
+// squeezePair returns the bytes that are kept of two words.
+func squeezePair(words uint64) (uint64, pair) {
+	const low = 0x7f7f7f7f7f7f7f7f
+	p := pairs[((words&low+low)|words)&^low*0x02040810204081>>56]
+	return uint64(uint32(words)) | words>>32<<(p&63), p
+}
 
 // squeeze appends some encoded runs in a shorter form.
 func squeeze(dst, runs []byte) []byte {
@@ -56,37 +73,37 @@ func squeeze(dst, runs []byte) []byte {
 
 // squeezeWords appends what follows the first lag bytes of some words, each against the one so far before it.
 func squeezeWords(dst, words []byte, lag int) []byte {
-	const longestGroup = 1 + 4*4
-	now, then := words[lag:], words
-	at := len(dst)
-	dst = slices.Grow(dst, len(now)+len(now)/16+2*longestGroup)
+	now, at := words[lag:], len(dst)
+	dst = slices.Grow(dst, len(now)+len(now)/16+2*groupRoom)
 	dst = dst[:cap(dst)]
-	for ; len(now) >= 16; now, then = now[16:], then[16:] {
-		low, high := le.Uint64(now)^le.Uint64(then), le.Uint64(now[8:])^le.Uint64(then[8:])
-		out := (*[32]byte)(dst[at:])
-		a, n := putWord(out, 1, uint32(low))
-		b, n := putWord(out, n, uint32(low>>32))
-		c, n := putWord(out, n, uint32(high))
-		d, n := putWord(out, n, uint32(high>>32))
-		out[0], at = a|b<<2|c<<4|d<<6, at+n
+	whole := len(now) &^ 15
+	for i := 0; i < whole; i += 16 {
+		n, t := (*[16]byte)(now[i:i+16]), (*[16]byte)(words[i:i+16])
+		at += putGroup((*[groupRoom]byte)(dst[at:at+groupRoom]), le.Uint64(n[:])^le.Uint64(t[:]), le.Uint64(n[8:])^le.Uint64(t[8:]))
 	}
-	if len(now) > 0 {
-		out, n := (*[32]byte)(dst[at:]), 1
-		out[0] = 0
-		for i := 0; i < len(now); i += 4 {
-			var tag byte
-			tag, n = putWord(out, n, le.Uint32(now[i:])^le.Uint32(then[i:]))
-			out[0] |= tag << (i / 2)
-		}
-		at += n
+	if whole == len(now) {
+		return dst[:at]
 	}
-	return dst[:at]
+	var last [2]uint64
+	for i := 0; whole+i < len(now); i += 4 {
+		last[i/8] |= uint64(le.Uint32(now[whole+i:])^le.Uint32(words[whole+i:])) << (i % 8 * 8)
+	}
+	size := putGroup((*[groupRoom]byte)(dst[at:]), last[0], last[1])
+	dst[at] &= 1<<((len(now)-whole)/2) - 1 // The words that it lacks have no tag.
+	return dst[:at+size]
 }
 
-func putWord(out *[32]byte, at int, word uint32) (tag byte, end int) {
-	le.PutUint32(out[at&15:], word)
-	tag = tagFor[bits.Len32(word)&63]
-	return tag, at + keptBytes[tag&3]
+// groupRoom is more than putGroup writes.
+const groupRoom = 24
+
+// putGroup writes four words with their tag, and returns their size.
+func putGroup(out *[groupRoom]byte, low, high uint64) int {
+	low, a := squeezePair(low)
+	le.PutUint64(out[1:], low)
+	high, b := squeezePair(high)
+	le.PutUint64(out[1+a.size():], high)
+	out[0] = a.tag() | b.tag()<<4
+	return 1 + a.size() + b.size()
 }
 
 // unsqueeze appends the runs of some kinds that squeeze was given, in one call or several. A checksum has vouched for the bytes.

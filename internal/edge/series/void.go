@@ -22,10 +22,10 @@ func voidOfSigns(e *log.Entry) Reading {
 
 // voidsOf ranges over an entry's voids for a kind, but for those of overtaken samples.
 func voidsOf(e *log.Entry, kind sample.KindID) iter.Seq[*Reading] {
-	if e.Flags&log.Void == 0 {
-		return func(func(*Reading) bool) {}
-	}
 	return func(yield func(*Reading) bool) {
+		if e.Flags&log.Void == 0 {
+			return
+		}
 		for r := range readingsOf(e, kind) {
 			if r.Mode != overtaken && !yield(r) {
 				return
