@@ -74,24 +74,31 @@ func (k *Keeper) receiveOffer(from string, body []byte) {
 }
 
 func (k *Keeper) receiveCopy(from string, body []byte) {
-	if len(body) < 24 {
-		return
-	}
-	e, rest, err := log.Parse(body[24:])
-	if err == nil && len(rest) == 1 {
-		first := origin{edge: from, stamp: log.Stamp(le.Uint64(body[8:])), placedAt: le.Uint64(body[16:])}
-		k.hold(&e, sender{edge: from, ticket: le.Uint64(body)}, &first, patience(rest[0]&^twinBit))
+	if e, first, p, ok := parseCopy(from, body); ok {
+		k.hold(&e, sender{edge: from, ticket: le.Uint64(body)}, &first, p)
 	}
 }
 
+func parseCopy(from string, body []byte) (e log.Entry, first origin, p patience, ok bool) {
+	if len(body) < 24 {
+		return e, first, p, false
+	}
+	e, rest, err := log.Parse(body[24:])
+	if err != nil || len(rest) != 1 {
+		return e, first, p, false
+	}
+	return e, origin{edge: from, stamp: log.Stamp(le.Uint64(body[8:])), placedAt: le.Uint64(body[16:])}, patience(rest[0] &^ twinBit), true
+}
+
 // hold logs an entry. Unless it is a copy, one is sent on. If the log can't take it, its sender tries again.
-func (k *Keeper) hold(e *log.Entry, from sender, copyOf *origin, p patience) {
+// Of a copy, it reports whether the log has taken it.
+func (k *Keeper) hold(e *log.Entry, from sender, copyOf *origin, p patience) bool {
 	table := k.table.Load()
 	k.mu.Lock()
 	repeat, pace := k.holding[from], k.paceOf(e, p)
 	k.mu.Unlock()
 	if table == nil || repeat {
-		return
+		return false
 	}
 	lane := laneID{e.Turbine, laneOf(table, e).Kinds}
 	if k.backlogs.gains(lane, e) {
@@ -111,11 +118,11 @@ func (k *Keeper) hold(e *log.Entry, from sender, copyOf *origin, p patience) {
 	if len(table.View.Edges) == 1 {
 		defer k.recountIfGrown(table)
 	}
-	if e.Twin && e.Flags == 0 && h.primary {
+	if e.Twin && e.Flags == 0 && (h.primary || laneOf(table, e).Standby == k.Self) {
 		k.holdTwin(e, h)
-	} else {
-		k.logAndCopy(e, h, copyOf)
+		return false
 	}
+	return k.logAndCopy(e, h, copyOf)
 }
 
 // logAndCopy reports whether the log has the entry.
@@ -216,7 +223,7 @@ func (k *Keeper) Synced(log.Stamp) {
 
 // settle adds the answers for an entry, if it has now become safe or been given up. The caller holds k.mu.
 func (k *Keeper) settle(h *held, answers []answer) []answer {
-	if !h.synced || !h.copied && !h.abandoned {
+	if !h.synced || !h.copied && !h.abandoned || h.safe {
 		return answers
 	}
 	h.safe = h.copied

@@ -64,6 +64,8 @@ type Keeper struct {
 	ask    *mesh.Method[[]byte, log.Holding]
 	prove  *mesh.Method[[]byte, log.Holding]
 	give   *mesh.Method[[]byte, struct{}]
+	divert *mesh.Method[laneRequest, [][]byte]
+	bypass *mesh.Method[bypassRequest, struct{}]
 
 	// arriving is held for reading from an entry's append until Arrived has returned, and so is its turbine's one of inTurn.
 	arriving sync.RWMutex
@@ -112,6 +114,8 @@ func New(opts Options, l *log.Log) *Keeper {
 	k.ask = mesh.NewMethod(k.Mesh, mesh.KeepAsk, k.answerAsk)
 	k.prove = mesh.NewMethod(k.Mesh, mesh.KeepProve, k.answerProve)
 	k.give = mesh.NewMethod(k.Mesh, mesh.KeepGive, k.answerGive)
+	k.divert = mesh.NewMethod(k.Mesh, mesh.KeepDivert, k.answerDivert)
+	k.bypass = mesh.NewMethod(k.Mesh, mesh.KeepBypass, k.answerBypass)
 	return k
 }
 

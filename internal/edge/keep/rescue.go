@@ -3,6 +3,7 @@ package keep
 import (
 	"context"
 	"errors"
+	"maps"
 	"slices"
 	"sync"
 
@@ -12,73 +13,143 @@ import (
 	"github.com/windsnap/windsnap/internal/sample"
 )
 
-// While one of a lane's holders is late, the other can get a few batches onto two disks without it. That answers
-// no gateway, and ends no ticket: every entry still goes its usual way too.
+// While one of a lane's holders is late, the other can get the lane's newest entries onto disks without it, for a window's end.
+// A field gateway may send that end only once it has been answered. The late holder is still sent every entry.
 
-// mostSearched is the most tickets that an edge looks through for that. More are a backlog.
-const mostSearched = 4096
+const (
+	// mostSearched is the most tickets that an edge looks through for that. More are a backlog, and so are over mostRescued of one lane.
+	mostSearched, mostRescued = 4096, 64
+	// rescuePatience is how long another edge is waited for. The caller then sees what it still lacks.
+	rescuePatience = mesh.Beat
+)
 
 var errNoSecondDisk = errors.New("no other edge is on time")
 
-// Rescuer is one edge's part in that.
-type Rescuer struct {
-	*Keeper
-	unanswered *mesh.Method[log.Query, []byte]
+// laneRequest names some kinds of one lane.
+type laneRequest struct {
+	_       struct{} `cbor:",toarray"`
+	Turbine int
+	Kinds   sample.Kinds
 }
 
-// NewRescuer registers one with a keeper's mesh.
-func NewRescuer(k *Keeper) *Rescuer {
-	return &Rescuer{k, mesh.NewMethod(k.Mesh, mesh.KeepUnanswered, k.answerUnanswered)}
+type bypassRequest struct {
+	_      struct{} `cbor:",toarray"`
+	From   string
+	Copies [][]byte
 }
 
-// Rescue logs here the batches that their takers have offered to a primary in vain. They count as sent to the wrong edge.
-func (k *Rescuer) Rescue(ctx context.Context, q log.Query) {
-	ctx, cancel := context.WithTimeout(ctx, mesh.Beat/2)
+// Rescue has the takers offer this edge what they have offered a lane's primary in vain. Those entries count as sent to the wrong edge.
+func (k *Keeper) Rescue(ctx context.Context, turbine int, kinds sample.Kinds) {
+	ctx, cancel := context.WithTimeout(ctx, rescuePatience)
 	defer cancel()
 	var calls sync.WaitGroup
 	defer calls.Wait()
 	for _, edge := range k.edgesOnTime() {
 		calls.Go(func() {
-			encoded, _ := k.unanswered.Call(ctx, edge, q) // The caller sees what it still lacks.
-			for _, e := range appendParsed(nil, encoded) {
-				k.mu.Lock()
-				k.lastTicket++
-				nobody := sender{edge: k.Self, ticket: k.lastTicket}
-				k.mu.Unlock()
-				k.hold(&e, nobody, nil, eager)
+			offers, _ := k.divert.Call(ctx, edge, laneRequest{Turbine: turbine, Kinds: kinds})
+			for _, offer := range offers {
+				k.receiveOffer(edge, offer)
 			}
 		})
 	}
 }
 
-func (k *Keeper) answerUnanswered(_ context.Context, q log.Query) (encoded []byte, _ error) {
-	var found []log.Entry
+// answerDivert leaves the tickets as they are, so that the first acknowledgement ends each.
+func (k *Keeper) answerDivert(_ context.Context, lane laneRequest) (offers [][]byte, _ error) {
+	found := k.ticketsOf(lane, func(t *ticket) bool { return t.held == nil })
+	for _, number := range slices.Sorted(maps.Keys(found)) {
+		offers = append(offers, found[number].appendOffer(nil, number))
+	}
+	return offers, nil
+}
+
+// ticketsOf returns a lane's that pass a test under k.mu, unless they are a backlog. No gateway waits for a carry.
+func (k *Keeper) ticketsOf(lane laneRequest, test func(*ticket) bool) map[uint64]*ticket {
 	k.mu.Lock()
-	if len(k.tickets) <= mostSearched {
-		for _, t := range k.tickets {
-			e := &t.entry
-			if t.held == nil && e.Turbine == q.Turbine && e.Form == log.Batch && e.Kinds.Meets(q.Kinds) && !e.Span.Clip(q.Span).Empty() {
-				found = append(found, *e)
-			}
+	defer k.mu.Unlock()
+	if len(k.tickets) > mostSearched {
+		return nil
+	}
+	found := map[uint64]*ticket{}
+	for number, t := range k.tickets {
+		if e := &t.entry; e.Turbine == lane.Turbine && e.Kinds.Meets(lane.Kinds) && e.Flags&log.Carry == 0 && test(t) {
+			found[number] = t
 		}
 	}
-	k.mu.Unlock()
-	for i := range found {
-		encoded = found[i].Append(encoded)
+	if len(found) > mostRescued {
+		return nil
 	}
-	return encoded, nil
+	return found
+}
+
+// Bypass finds other disks for a lane's entries whose copies wait for a holder that is late, and then acknowledges them.
+func (k *Keeper) Bypass(ctx context.Context, turbine int, kinds sample.Kinds) {
+	found := k.ticketsOf(laneRequest{Turbine: turbine, Kinds: kinds}, func(t *ticket) bool {
+		return t.held != nil && !t.held.copied && k.Mesh.IsLate(t.to)
+	})
+	var copies [][]byte
+	disks := 1
+	for _, number := range slices.Sorted(maps.Keys(found)) {
+		t := found[number]
+		copies = append(copies, t.appendCopy(nil, number))
+		// A standby vouches for having had every entry. It can't take over without a quorum, so it finds one that is on a quorum's disks.
+		if table := k.table.Load(); laneOf(table, &t.entry).Standby != k.Self {
+			disks = len(table.View.Edges) / 2
+		}
+	}
+	others := k.othersOnTime(turbine)
+	if len(copies) == 0 || len(others) < disks || !k.copyTo(ctx, others[:disks], copies) {
+		return
+	}
+	var answers []answer
+	k.mu.Lock()
+	for _, t := range found {
+		t.held.copied = true
+		answers = k.settle(t.held, answers)
+	}
+	k.mu.Unlock()
+	k.answer(answers)
+}
+
+// copyTo reports whether all of some edges have synced some copies.
+func (k *Keeper) copyTo(ctx context.Context, edges []string, copies [][]byte) bool {
+	ctx, cancel := context.WithTimeout(ctx, rescuePatience)
+	defer cancel()
+	k.log.Hurry()
+	errs := make([]error, len(edges))
+	var calls sync.WaitGroup
+	for i, edge := range edges {
+		calls.Go(func() { _, errs[i] = k.bypass.Call(ctx, edge, bypassRequest{From: k.Self, Copies: copies}) })
+	}
+	calls.Wait()
+	return len(edges) > 0 && errors.Join(errs...) == nil
+}
+
+// answerBypass audits each copy as a standby would.
+func (k *Keeper) answerBypass(ctx context.Context, request bypassRequest) (struct{}, error) {
+	for _, body := range request.Copies {
+		e, first, _, ok := parseCopy(request.From, body)
+		k.mu.Lock()
+		k.lastTicket++
+		nobody := sender{edge: k.Self, ticket: k.lastTicket}
+		k.mu.Unlock()
+		if e.Copied = true; !ok || !k.hold(&e, nobody, &first, eager) {
+			return struct{}{}, errUnkept
+		}
+	}
+	return struct{}{}, k.awaitSync(ctx, k.log.Last())
 }
 
 // Shelter returns once some kinds of some entries in this edge's log are on its disk, and on that of another that is on time.
-func (k *Rescuer) Shelter(ctx context.Context, entries []log.Entry, kinds sample.Kinds) error {
+func (k *Keeper) Shelter(ctx context.Context, entries []log.Entry, kinds sample.Kinds) error {
 	if len(entries) == 0 {
 		return nil
 	}
-	others := slices.DeleteFunc(k.edgesOnTime(), func(edge string) bool { return edge == k.Self })
+	others := k.othersOnTime(entries[0].Turbine)
 	if len(others) == 0 {
 		return errNoSecondDisk
 	}
-	other := others[entries[0].Turbine%len(others)]
+	other := others[0]
 	if primary := laneOf(k.table.Load(), &entries[0]).Primary; slices.Contains(others, primary) {
 		other = primary // It has them already.
 	}
@@ -101,4 +172,11 @@ func (k *Keeper) edgesOnTime() []string {
 		return nil
 	}
 	return slices.DeleteFunc(table.View.With(state.Live), k.Mesh.IsLate)
+}
+
+// othersOnTime begins with another edge for each turbine.
+func (k *Keeper) othersOnTime(turbine int) []string {
+	others := slices.DeleteFunc(k.edgesOnTime(), func(edge string) bool { return edge == k.Self })
+	first := turbine % max(1, len(others))
+	return slices.Concat(others[first:], others[:first])
 }

@@ -130,7 +130,7 @@ func (t *ticket) hasWaitedEnough() bool {
 // giveUp ends a ticket that has no answer. The caller holds k.mu.
 func (k *Keeper) giveUp(number uint64, t *ticket, answers []answer) []answer {
 	delete(k.tickets, number)
-	if t.held == nil {
+	if t.held == nil || t.held.copied {
 		return answers
 	}
 	t.held.abandoned = true

@@ -166,18 +166,24 @@ func (k *Keeper) send(number uint64, t *ticket, to string) {
 	switch {
 	case to == "":
 	case t.held != nil:
-		k.Mesh.Send(to, mesh.KeepCopy, t.held.pace, func(dst []byte) []byte {
-			dst = le.AppendUint64(dst, number)
-			dst = le.AppendUint64(dst, uint64(t.held.stamp))
-			dst = le.AppendUint64(dst, t.held.placedAt)
-			return t.appendEntry(dst)
-		})
+		k.Mesh.Send(to, mesh.KeepCopy, t.held.pace, func(dst []byte) []byte { return t.appendCopy(dst, number) })
 		k.noteCopySent(t.held, to)
 	case to == k.Self:
 		k.hold(t.outgoing(), sender{edge: k.Self, ticket: number}, nil, t.patience)
 	default:
-		k.Mesh.Send(to, mesh.KeepOffer, mesh.Now, func(dst []byte) []byte { return t.appendEntry(le.AppendUint64(dst, number)) })
+		k.Mesh.Send(to, mesh.KeepOffer, mesh.Now, func(dst []byte) []byte { return t.appendOffer(dst, number) })
 	}
+}
+
+func (t *ticket) appendOffer(dst []byte, number uint64) []byte {
+	return t.appendEntry(le.AppendUint64(dst, number))
+}
+
+func (t *ticket) appendCopy(dst []byte, number uint64) []byte {
+	dst = le.AppendUint64(dst, number)
+	dst = le.AppendUint64(dst, uint64(t.held.stamp))
+	dst = le.AppendUint64(dst, t.held.placedAt)
+	return t.appendEntry(dst)
 }
 
 func (t *ticket) appendEntry(dst []byte) []byte {

@@ -69,7 +69,7 @@ func (f *firsts) forget(now sample.Time) {
 	}
 }
 
-// holdTwin is hold for a twin's periodic entry, at its primary.
+// holdTwin is hold for a twin's periodic entry, at its primary, or at the standby to which it has been diverted (rescue.go).
 func (k *Keeper) holdTwin(e *log.Entry, h *held) {
 	now := sample.Now()
 	f := k.twins.of(e.Turbine, now)
@@ -79,6 +79,9 @@ func (k *Keeper) holdTwin(e *log.Entry, h *held) {
 	rest, awaited := withoutRepeats(e, k.near(f, e))
 	if rest != nil {
 		table := k.table.Load()
+		if !h.primary { // The standby's log gets copies meanwhile.
+			f.others = unremembered{}
+		}
 		rest = new(*k.withOldCopiesUnheard(&f.others, table, rest)) // Its ticket may be this edge's own.
 		if !series.Repeats(rest, e) {
 			rest.ID = e.ID.OfPart(rest.Data)

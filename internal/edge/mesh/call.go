@@ -106,7 +106,7 @@ func (m *Mesh) call(ctx context.Context, to string, lane int, kind Kind, request
 	p.mu.Unlock()
 	defer p.forget(number)
 	patience := m.patienceWith(to, kind)
-	if !p.reachable.Load() || patience == 0 {
+	if !p.reachable.Load() || patience == 0 || ctx.Value(withoutLate{}) != nil && m.IsLate(to) {
 		return nil, ErrUnreachable
 	}
 	need := sched.NeedOf(ctx)

@@ -1,6 +1,9 @@
 package mesh
 
-import "time"
+import (
+	"context"
+	"time"
+)
 
 // lateAfter is the fewest beats of silence that a peer which works seldom has.
 const lateAfter = 2
@@ -10,6 +13,13 @@ const lateAfter = 2
 func (m *Mesh) IsLate(name string) bool {
 	p := (*m.peers.Load())[name]
 	return name != m.self && (p == nil || p.missed.Load() >= lateAfter || !p.reachable.Load() || m.shuns(name))
+}
+
+type withoutLate struct{}
+
+// WithoutLate returns a context in which a call to a peer that is late fails at once, as if that were out of reach.
+func WithoutLate(ctx context.Context) context.Context {
+	return context.WithValue(ctx, withoutLate{}, true)
 }
 
 // HasHeard reports whether a peer has sent anything within some time.

@@ -91,7 +91,7 @@ const (
 	TrendSettle
 	TrendShare
 	Told
-	KeepUnanswered
+	_
 	SourceStandIn
 	Accounts
 	KeepProve
@@ -102,6 +102,8 @@ const (
 	Bundle
 	Upgrade
 	Knows
+	KeepDivert
+	KeepBypass
 )
 
 // Mesh is one edge's end. Register all handlers before Run.

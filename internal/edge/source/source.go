@@ -77,7 +77,6 @@ type Stages struct {
 	pull  *mesh.Method[pullRequest, pullReply]
 
 	standIn *mesh.Method[standInRequest, []pullReply]
-	rescuer *keep.Rescuer
 
 	counting chan struct{} // Full while Sensors runs.
 
@@ -112,7 +111,7 @@ func New(opts Options) *Stages {
 	s.backlogsEnd.Stop()
 	s.fetch = mesh.NewMethod(s.Mesh, mesh.SourceFetch, s.answerFetch)
 	s.pull = mesh.NewMethod(s.Mesh, mesh.SourcePull, s.answerPull)
-	s.standIn, s.rescuer = mesh.NewMethod(s.Mesh, mesh.SourceStandIn, s.answerStandIn), keep.NewRescuer(s.Keeper)
+	s.standIn = mesh.NewMethod(s.Mesh, mesh.SourceStandIn, s.answerStandIn)
 	return s
 }
 

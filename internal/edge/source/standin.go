@@ -7,7 +7,9 @@ import (
 
 	"github.com/windsnap/windsnap/internal/edge/dating"
 	"github.com/windsnap/windsnap/internal/edge/log"
+	"github.com/windsnap/windsnap/internal/edge/mesh"
 	"github.com/windsnap/windsnap/internal/edge/route"
+	"github.com/windsnap/windsnap/internal/edge/sched"
 	"github.com/windsnap/windsnap/internal/edge/series"
 	"github.com/windsnap/windsnap/internal/edge/state"
 	"github.com/windsnap/windsnap/internal/sample"
@@ -16,7 +18,8 @@ import (
 )
 
 // When a window's end is late, the lane's standby sends it down a passing channel of its own, between markers.
-// It does so only where batches fill the span, or field samples that came on time and with no break. Any edge records the same of those.
+// It does so only where batches fill the span, or field samples that came on time and with no break, or switches whose gateway has gone
+// beyond it. Any edge records the same of those. Until they have come, it has the gateway answered without the late holder (keep/rescue.go).
 // A new primary does the same, since that takes one read of its own log, and its feeds and repairs take many of all.
 
 // endLate is how long an end takes at most if nothing has failed: a gateway's batch, and two disks' syncs.
@@ -27,7 +30,7 @@ type standInRequest struct {
 	Turbine int
 	Kinds   sample.Kinds // Of one lane.
 	Span    sample.Span
-	// IsPrimaryLate says that some batches may have got no further than their taker.
+	// IsPrimaryLate says that some entries may have got no further than their taker.
 	IsPrimaryLate bool
 }
 
@@ -61,6 +64,7 @@ func (s *Stages) PullCopies(ctx context.Context, turbine int, kinds sample.Kinds
 }
 
 func (s *Stages) answerStandIn(ctx context.Context, request standInRequest) (replies []pullReply, _ error) {
+	ctx = mesh.WithoutLate(sched.As(ctx, sched.Live))
 	channels, span := s.passingChannels(request), request.Span
 	query := log.Query{Turbine: request.Turbine}
 	for _, c := range channels {
@@ -69,27 +73,29 @@ func (s *Stages) answerStandIn(ctx context.Context, request standInRequest) (rep
 	if len(channels) == 0 || span.Empty() {
 		return nil, nil
 	}
+	lane := s.table.Load().LaneOf(channels[0].group).Kinds
+	if request.IsPrimaryLate {
+		s.Keeper.Rescue(ctx, request.Turbine, lane)
+	}
 	had := s.Keeper.Local(query).Entries
 	if slices.ContainsFunc(had, func(e log.Entry) bool { return e.Form != log.Batch }) {
-		replies = s.recordFieldEnds(channels, had, span)
-	} else {
-		if lacking := unbatched(had, query.Kinds, span); !lacking.Empty() && request.IsPrimaryLate {
-			s.rescuer.Rescue(ctx, log.Query{Turbine: query.Turbine, Kinds: query.Kinds, Span: lacking})
-			had = s.Keeper.Local(query).Entries
+		if replies = recordFieldEnds(ctx, channels, had, span); len(replies) == 0 {
+			s.Keeper.Bypass(ctx, request.Turbine, lane) // Its gateway may be waiting for an answer.
 		}
+	} else {
 		replies = recordBatchEnds(channels, had, span)
 	}
 	if len(replies) == 0 {
 		return nil, nil
 	}
-	had = slices.DeleteFunc(had, func(e log.Entry) bool { return e.Span.Clip(span).Empty() })
-	if err := s.rescuer.Shelter(ctx, had, query.Kinds); err != nil {
+	had = slices.DeleteFunc(had, func(e log.Entry) bool { return e.Span.Clip(span).Empty() && !isNewChange(e, span) })
+	if err := s.Keeper.Shelter(ctx, had, query.Kinds); err != nil {
 		return nil, err
 	}
 	return replies, nil
 }
 
-// passingChannels makes one for each periodic group of which a cut wants the span.
+// passingChannels makes one for each group of which a cut wants the span.
 func (s *Stages) passingChannels(request standInRequest) (channels []*channel) {
 	l := s.lane(request.Turbine)
 	if l == nil {
@@ -102,32 +108,25 @@ func (s *Stages) passingChannels(request standInRequest) (channels []*channel) {
 		if int(kind) >= len(l.table.Catalog.Kinds) || !l.cutsWant[g].Covers(request.Span) {
 			continue
 		}
-		if c := l.newChannel(g, route.Tenure{}); !c.shape.OnChange {
-			channels = append(channels, c)
-		}
+		channels = append(channels, l.newChannel(g, route.Tenure{}))
 	}
 	return channels
 }
 
-// unbatched returns the part of a span, from first to last, in which some of the kinds have no batch.
-func unbatched(entries []log.Entry, kinds sample.Kinds, span sample.Span) (lacking sample.Span) {
-	for kind := range kinds.All() {
-		var filled sample.Spans
-		for i := range entries {
-			if e := &entries[i]; e.Form == log.Batch && e.Flags&log.Unsent == 0 && e.Kinds.Has(kind) {
-				filled = filled.Add(e.Span)
-			}
-		}
-		for _, hole := range filled.Holes(span) {
-			lacking = lacking.Hull(hole)
+// isBatched reports whether batches fill a span of a kind.
+func isBatched(entries []log.Entry, kind sample.KindID, span sample.Span) bool {
+	var filled sample.Spans
+	for i := range entries {
+		if e := &entries[i]; e.Form == log.Batch && e.Flags&log.Unsent == 0 && e.Kinds.Has(kind) {
+			filled = filled.Add(e.Span)
 		}
 	}
-	return lacking
+	return filled.Covers(span)
 }
 
 func recordBatchEnds(channels []*channel, had []log.Entry, span sample.Span) (replies []pullReply) {
 	for _, c := range channels {
-		if unbatched(had, sample.KindsOf(c.group.Kind), span).Empty() {
+		if !c.shape.OnChange && isBatched(had, c.group.Kind, span) {
 			stretch := c.rates.Read(had, c.shape, span, false)
 			replies = c.appendWhole(replies, &stretch, span, nil)
 		}
@@ -136,12 +135,13 @@ func recordBatchEnds(channels []*channel, had []log.Entry, span sample.Span) (re
 }
 
 // recordFieldEnds gives nothing until the gateway has gone beyond the span, nor if anything bears on its clock.
-func (s *Stages) recordFieldEnds(channels []*channel, had []log.Entry, span sample.Span) (replies []pullReply) {
+func recordFieldEnds(ctx context.Context, channels []*channel, had []log.Entry, span sample.Span) (replies []pullReply) {
 	isOdd := func(e log.Entry) bool {
-		return e.Form != log.Field || e.Flags != 0 || e.Timing != "" || !dating.OnTime(e.Arrived-e.Span.From, 0) || !dating.OnTime(e.Arrived-e.Span.To, 0)
+		isLate := !dating.OnTime(e.Arrived-e.Span.From, 0) || !dating.OnTime(e.Arrived-e.Span.To, 0)
+		return e.Form != log.Field || e.Timing != "" || e.Flags&^(log.Changes|log.Carry) != 0 || e.Flags == 0 && isLate
 	}
-	hasEnd := slices.ContainsFunc(had, func(e log.Entry) bool { return e.Span.To >= span.To })
-	if !hasEnd || slices.ContainsFunc(had, isOdd) || channels[0].hasDoubtfulClock() {
+	hasEnd := func(e log.Entry) bool { return e.Flags == 0 && e.Span.To >= span.To }
+	if !slices.ContainsFunc(had, hasEnd) || slices.ContainsFunc(had, isOdd) || channels[0].hasDoubtfulClock() {
 		return nil
 	}
 	var kinds []sample.KindID
@@ -150,12 +150,37 @@ func (s *Stages) recordFieldEnds(channels []*channel, had []log.Entry, span samp
 	}
 	entries, now := byKind(had, sample.KindsOf(kinds...)), sample.Now()
 	for _, c := range channels {
-		own := entries[c.group.Kind]
-		if stretch, _ := series.NewFeed(c.shape, own, span.From).Take(now, false); stretch.Span.To >= span.To && c.pastThrough < c.around(span).From {
-			replies = c.appendWhole(replies, &stretch, span, own)
+		switch own := entries[c.group.Kind]; {
+		case c.pastThrough >= c.around(span).From:
+		case !c.shape.OnChange:
+			if stretch, _ := series.NewFeed(c.shape, own, span.From).Take(now, false); stretch.Span.To >= span.To {
+				replies = c.appendWhole(replies, &stretch, span, own)
+			}
+		case slices.ContainsFunc(own, hasEnd):
+			replies = c.appendSwitches(ctx, replies, span, own)
 		}
 	}
 	return replies
+}
+
+// appendSwitches is for a report-on-change group, whose signs of life have come beyond the span. No gap would show that a change is
+// missing, so it reads the others' logs too, as a new primary does. It gives nothing if they have a change that this edge has not.
+func (c *channel) appendSwitches(ctx context.Context, replies []pullReply, span sample.Span, own []log.Entry) []pullReply {
+	had := c.entries(ctx, span, false)
+	isNews := func(e log.Entry) bool { return isNewChange(e, span) }
+	if had.unsure || len(had.stale) > 0 || len(had.Away) > 1 || slices.ContainsFunc(had.OnlyElsewhere(), isNews) {
+		return replies
+	}
+	stretch := c.readFrom(ctx, had, span, false)
+	if live, _ := series.NewFeed(c.shape, had.Entries, span.From).Take(sample.Now(), false); live.Span.To < span.To || ctx.Err() != nil {
+		return replies
+	}
+	return c.appendWhole(replies, &stretch, span, own)
+}
+
+// isNewChange reports whether an entry has changes that may bear on a span, and may not yet be on two disks.
+func isNewChange(e log.Entry, span sample.Span) bool {
+	return e.Flags == log.Changes && e.Arrived > span.From-dating.Tolerance
 }
 
 // hasDoubtfulClock reports whether a lane's turbine has had an offset, or has a wait for its dates.

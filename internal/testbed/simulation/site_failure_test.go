@@ -52,3 +52,30 @@ func TestPicturesOfFieldGatewaysGoOnWhenAnEdgeFails(t *testing.T) {
 		})
 	}
 }
+
+// A switch has no value before its gateway's start, so its windows must begin after that.
+const twinsFailAt = siteFailsAt + 20*second
+
+// A line gateway sends nothing until it has been answered, so it must be answered without the failed edge.
+// A window ends on every turbine just after the failure. Where it has a switch, that changes in between.
+func TestPicturesOfTwinsDoNotWaitForAnEdgeToBeGivenUp(t *testing.T) {
+	for _, f := range []fault{{kind: kill, machine: 4}, {kind: pause, machine: 4}, {kind: pause, machine: leader}} {
+		t.Run(fmt.Sprint(f.kind, f.machine), func(t *testing.T) {
+			s := onSite()
+			s.rules, s.events = s.rules[:1], nil
+			if f.kind == pause {
+				s.taps = []tap{{0, 0}, {35 * second, 1}, {twinsFailAt + 50*milli, 2}}
+				s.gateways[2].components = append(s.gateways[2].components, tapComponent)
+				s.rules[0].text += ", tap position"
+			}
+			s.gateways[1].becomeTwin(secondFeed{})
+			s.gateways[2].becomeTwin(secondFeed{})
+			for i := range s.turbines {
+				s.trip(s.rules[0], 1, 1+i, twinsFailAt-30*second+50*milli)
+			}
+			f.at, f.length, f.farm = twinsFailAt, 6*second, 1
+			s.add(f)
+			play(t, s, nil, picturesWithin(700*milli, 800*milli))
+		})
+	}
+}
