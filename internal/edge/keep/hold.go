@@ -131,6 +131,12 @@ func (k *Keeper) logAndCopy(e *log.Entry, h *held, copyOf *origin) bool {
 	if !k.takeRepeat(h, e.Data) && !k.logAndFeed(e, h, copyOf) {
 		return false
 	}
+	k.syncAndCopy(e, h, needsCopy)
+	return true
+}
+
+// syncAndCopy takes an entry that is in the log, and is listed as waiting for its disks.
+func (k *Keeper) syncAndCopy(e *log.Entry, h *held, needsCopy bool) {
 	stamp := h.stamp
 	if needsCopy {
 		k.issue(&ticket{entry: *e, held: h, patience: h.patience})
@@ -140,7 +146,6 @@ func (k *Keeper) logAndCopy(e *log.Entry, h *held, copyOf *origin) bool {
 	} else {
 		k.sync(h.pace)
 	}
-	return true
 }
 
 // isFromPrimary reports whether an entry is a copy from an edge that has been its lane's primary since it logged that.

@@ -9,8 +9,9 @@ import (
 	"github.com/windsnap/windsnap/internal/sample"
 )
 
-// A primary's log has first copies that it has forgotten, or was given as the standby. Those may be on no second disk, so a
-// twin's later copy is logged. But it must show no life, or a lagging leg would hide a silence.
+// A primary's log has first copies that it has forgotten, or was given as the standby. Those may be on no second disk.
+// It gives the recent ones another, and then goes by them as by its own. So a leg's resend after a failure costs no more than at any time.
+// A twin's later copy of any other is logged. But it must show no life, or a lagging leg would hide a silence.
 
 // unremembered says how far the log may have a turbine's samples that its firsts lack.
 type unremembered struct {
@@ -25,34 +26,63 @@ func (u *unremembered) forget(one first) {
 	}
 }
 
-// withOldCopiesUnheard reads the log only for an entry that may have such copies: a backlog that comes in order has none.
-func (k *Keeper) withOldCopiesUnheard(u *unremembered, table *route.Table, e *log.Entry) *log.Entry {
-	if u.through == nil || u.placedAt != table.PlacedAt {
+// oldCopies reads the log only for an entry that may have such copies: a backlog that comes in order has none.
+func (k *Keeper) oldCopies(u *unremembered, table *route.Table, e *log.Entry, isPrimary bool) log.Found {
+	if u.through == nil || u.placedAt != table.PlacedAt || !isPrimary { // A standby's log gets copies meanwhile.
 		*u = unremembered{table.PlacedAt, map[sample.Kinds]sample.Time{}}
 	}
 	lane := laneOf(table, e).Kinds
 	through, isKnown := u.through[lane]
 	if isKnown && e.Span.From >= through {
-		return e
+		return log.Found{}
 	}
 	query := log.Query{Turbine: e.Turbine, Kinds: periodicOf(table, lane), Span: e.Span, OnlyField: true}
 	if !isKnown {
 		through = k.loggedThrough(query)
 		u.through[lane] = through
 	}
-	if query.Kinds = query.Kinds.And(e.Kinds); query.Kinds == "" || e.Span.From >= through {
-		return e
+	if query.Kinds, query.Stamped = query.Kinds.And(e.Kinds), true; query.Kinds == "" || e.Span.From >= through {
+		return log.Found{}
 	}
+	found := k.log.Read(query)
+	if slices.ContainsFunc(found.Entries, func(other log.Entry) bool { return other.Flags&log.Void != 0 }) {
+		return log.Found{} // Samples are being moved, and dating must see each as it came.
+	}
+	return found
+}
+
+// recall adds to a turbine's firsts those of some old copies that are recent, and that its source stages have had or will read.
+// It sends each to the standby again, at the pace of an entry that waits for them, and reports whether there were any.
+func (k *Keeper) recall(f *firsts, old log.Found, like *held) (hasRecalled bool) {
+	for i, e := range old.Entries {
+		stamp := old.Stamps[i]
+		if _, has := f.placeOf(stamp); has || e.Flags != 0 || e.Copied || sample.Time(stamp) < sample.Now()-twinsFor || f.bytes+len(e.Data) > mostTwinBytes {
+			continue
+		}
+		h := new(*like)
+		h.stamp, h.kinds, h.span, h.from = stamp, e.Kinds, reach(&e), sender{}
+		k.mu.Lock()
+		k.enter(h)
+		k.mu.Unlock()
+		k.remember(f, new(e), h, true)
+		e.Copied, hasRecalled = true, true
+		k.syncAndCopy(&e, h, !like.copied)
+	}
+	return hasRecalled
+}
+
+// withOldCopiesUnheard takes what is left of an entry, and that one's ID.
+func withOldCopiesUnheard(rest *log.Entry, id log.ID, old []log.Entry) *log.Entry {
 	var earlier []*log.Entry
-	for _, other := range k.log.Read(query).Entries {
-		if other.Flags&log.Void != 0 { // Samples are being moved, and dating must see each as it came.
-			return e
-		}
-		if other.Flags == 0 && other.ID.Whole() != e.ID { // A taker offers an entry again when its lane moves.
-			earlier = append(earlier, &other)
+	for i := range old {
+		if old[i].Flags == 0 && old[i].ID.Whole() != id { // A taker offers an entry again when its lane moves.
+			earlier = append(earlier, &old[i])
 		}
 	}
-	return series.WithCopiesUnheard(e, earlier)
+	if earlier == nil {
+		return rest
+	}
+	return series.WithCopiesUnheard(rest, earlier)
 }
 
 // loggedThrough returns the end of the last entry that the log has for a query or any later time, or else the query's start.

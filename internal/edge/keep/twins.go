@@ -1,6 +1,7 @@
 package keep
 
 import (
+	"cmp"
 	"slices"
 	"sync"
 
@@ -26,7 +27,7 @@ type twins struct {
 	swept     sample.Time
 }
 
-// firsts is the entries of one turbine's twins that this edge has logged as their primary, oldest first.
+// firsts is the entries of one turbine's twins that this edge has logged as their primary, or has recalled, by rising stamp.
 type firsts struct {
 	mu     sync.Mutex // Held from a look at those until what is new has joined them.
 	logged []first
@@ -37,9 +38,12 @@ type firsts struct {
 type first struct {
 	entry *log.Entry
 	held  *held
+	span  sample.Span // The entry's, for a quick search.
 	lane  sample.Kinds
 	// isAhead says that its arrival lay in the farm's future, by more than an edge's clock may be wrong.
 	isAhead bool
+	// mayDiffer says that an earlier one may have another sample for some sensor and time of its.
+	mayDiffer bool
 }
 
 // of also forgets the turbines whose lanes have gone elsewhere.
@@ -76,13 +80,16 @@ func (k *Keeper) holdTwin(e *log.Entry, h *held) {
 	f.mu.Lock()
 	defer f.mu.Unlock()
 	f.forget(now)
-	rest, awaited := withoutRepeats(e, k.near(f, e))
+	rest, awaited, differs := withoutRepeats(e, k.near(f, e))
+	table := k.table.Load()
+	var old log.Found
 	if rest != nil {
-		table := k.table.Load()
-		if !h.primary { // The standby's log gets copies meanwhile.
-			f.others = unremembered{}
+		if old = k.oldCopies(&f.others, table, rest, h.primary); k.recall(f, old, h) {
+			rest, awaited, differs = withoutRepeats(e, k.near(f, e))
 		}
-		rest = new(*k.withOldCopiesUnheard(&f.others, table, rest)) // Its ticket may be this edge's own.
+	}
+	if rest != nil {
+		rest = new(*withOldCopiesUnheard(rest, e.ID, old.Entries)) // Its ticket may be this edge's own.
 		if !series.Repeats(rest, e) {
 			rest.ID = e.ID.OfPart(rest.Data)
 		}
@@ -95,12 +102,22 @@ func (k *Keeper) holdTwin(e *log.Entry, h *held) {
 		if !k.logAndCopy(rest, own, nil) {
 			return
 		}
-		isAhead := rest.Arrived > k.Mesh.FarmTime()+presence.ClockLimit
-		f.logged, f.bytes = append(f.logged, first{rest, own, laneOf(table, e).Kinds, isAhead}), f.bytes+len(rest.Data)
+		k.remember(f, rest, own, differs || len(old.Entries) > 0)
 	}
 	if awaited != nil {
 		k.answer(k.follow(h, awaited))
 	}
+}
+
+// remember takes an entry that is in the log, and is on its way to a second disk.
+func (k *Keeper) remember(f *firsts, e *log.Entry, h *held, mayDiffer bool) {
+	one := first{e, h, e.Span, laneOf(k.table.Load(), e).Kinds, e.Arrived > k.Mesh.FarmTime()+presence.ClockLimit, mayDiffer}
+	place, _ := f.placeOf(h.stamp)
+	f.logged, f.bytes = slices.Insert(f.logged, place, one), f.bytes+len(e.Data)
+}
+
+func (f *firsts) placeOf(stamp log.Stamp) (place int, has bool) {
+	return slices.BinarySearchFunc(f.logged, stamp, func(one first, stamp log.Stamp) int { return cmp.Compare(one.held.stamp, stamp) })
 }
 
 // keepInOrder has an entry arrive no earlier than the samples that it follows. Its edge may have read it first, and been slower to offer it.
@@ -118,9 +135,9 @@ func (f *firsts) keepInOrder(e *log.Entry) {
 
 // near returns the entries that may have some of another's samples, and are on two disks or on their way there.
 func (k *Keeper) near(f *firsts, e *log.Entry) (near []first) {
-	for _, one := range f.logged {
-		if !one.held.span.Clip(e.Span).Empty() && one.held.kinds.Meets(e.Kinds) {
-			near = append(near, one)
+	for i := range f.logged {
+		if one := &f.logged[i]; one.span.To > e.Span.From && one.span.From < e.Span.To && one.held.kinds.Meets(e.Kinds) {
+			near = append(near, *one)
 		}
 	}
 	if near == nil {
@@ -132,22 +149,25 @@ func (k *Keeper) near(f *firsts, e *log.Entry) (near []first) {
 }
 
 // withoutRepeats returns what is new in an entry, or nil, and the entries that have the rest.
-func withoutRepeats(e *log.Entry, near []first) (rest *log.Entry, having []*held) {
+func withoutRepeats(e *log.Entry, near []first) (rest *log.Entry, having []*held, differs bool) {
 	if len(near) == 0 {
-		return e, nil
+		return e, nil, false
 	}
-	if len(near) == 1 && series.Repeats(e, near[0].entry) {
-		return nil, []*held{near[0].held}
+	// An entry's span commonly meets those of its neighbours, since each sensor has its own times.
+	if len(near) == 1 || !slices.ContainsFunc(near, func(one first) bool { return one.mayDiffer }) {
+		if i := slices.IndexFunc(near, func(one first) bool { return series.Repeats(e, one.entry) }); i >= 0 {
+			return nil, []*held{near[i].held}, false
+		}
 	}
 	earlier := make([]*log.Entry, len(near))
 	for i, one := range near {
 		earlier[i] = one.entry
 	}
-	rest, used := series.WithoutRepeats(e, earlier)
+	rest, used, differs := series.WithoutRepeats(e, earlier)
 	for _, i := range used {
 		having = append(having, near[i].held)
 	}
-	return rest, having
+	return rest, having, differs
 }
 
 // follow has an entry that is not logged acknowledged once some others are safe. If one of those is given up, its sender tries again.

@@ -20,6 +20,11 @@ func (f *farm) sendTwinAt(arrived sample.Time, taker string, origin, from, to sa
 	for at := from; at <= to; at++ {
 		readings = append(readings, series.Reading{Time: origin + at*sample.Millisecond, Value: float64(at)})
 	}
+	return f.keepTwin(arrived, taker, readings)
+}
+
+// keepTwin takes readings of which the first is the earliest, and the last the latest.
+func (f *farm) keepTwin(arrived sample.Time, taker string, readings []series.Reading) *sent {
 	s := &sent{Entry: log.Entry{
 		Turbine: 1, Form: log.Field, Twin: true, Arrived: arrived, Kinds: sample.KindsOf(0),
 		Span: sample.Span{From: readings[0].Time - 1, To: readings[len(readings)-1].Time}, Data: log.AppendSection(nil, 0, series.AppendReadings(nil, readings)),

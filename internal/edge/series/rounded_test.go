@@ -168,7 +168,7 @@ func TestALaggingLegsCopiesOfRoundedTimesAreNotHeard(t *testing.T) {
 			if leg == 0 {
 				want = append(want, e.Arrived)
 			}
-			if rest, _ := WithoutRepeats(e, logged); rest != nil {
+			if rest, _, _ := WithoutRepeats(e, logged); rest != nil {
 				logged = append(logged, new(*rest))
 			}
 		}

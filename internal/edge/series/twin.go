@@ -40,17 +40,17 @@ func isSameSample(a, b Reading) bool {
 // WithoutRepeats takes out of a periodic entry the samples that some earlier ones have, and says which of those it has gone by.
 // The rest is nil if nothing is left. If they differ on any sample, all of the entry is left, since its clock may have stepped back.
 // So it is with rounded times.
-func WithoutRepeats(e *log.Entry, earlier []*log.Entry) (rest *log.Entry, used []int) {
+func WithoutRepeats(e *log.Entry, earlier []*log.Entry) (rest *log.Entry, used []int, differs bool) {
 	own := sieves.Get().(*sieve)
 	defer sieves.Put(own)
 	own.used, own.left, own.data, own.hasNews = nil, own.left[:0], own.data[:0], false
 	for kind, section := range e.FieldSections {
-		if own.had = appendEarlier(own.had[:0], earlier, kind, e.Span); !own.sift(kind, section) {
-			return own.markLagging(e, earlier), nil
+		if own.gather(earlier, kind, e.Span); !own.sift(kind, section) {
+			return own.markLagging(e, earlier), nil, true
 		}
 	}
 	if own.used == nil {
-		return e, nil
+		return e, nil, false
 	}
 	var signed sample.Kinds // The same samples have given those the same signs of life.
 	for _, of := range own.used {
@@ -58,23 +58,24 @@ func WithoutRepeats(e *log.Entry, earlier []*log.Entry) (rest *log.Entry, used [
 	}
 	rest = new(*e)
 	if rest.Kinds = sample.KindsOf(own.left...); !own.hasNews && rest.Kinds.Within(signed) {
-		return nil, own.used
+		return nil, own.used, false
 	}
 	rest.Data = slices.Clone(own.data)
-	return rest, own.used
+	return rest, own.used, false
 }
 
 // WithCopiesUnheard is WithoutRepeats for an entry that must be logged whole. What that would take out is marked, and shows no life.
 func WithCopiesUnheard(e *log.Entry, earlier []*log.Entry) *log.Entry {
-	rest, used := WithoutRepeats(e, earlier)
+	rest, used, _ := WithoutRepeats(e, earlier)
 	if used == nil {
 		return rest
 	}
 	marked := new(*e)
 	marked.Data = nil
-	var had []earlierSample
+	own := sieves.Get().(*sieve)
+	defer sieves.Put(own)
 	for kind, section := range e.FieldSections {
-		had = appendEarlier(had[:0], earlier, kind, e.Span)
+		own.gather(earlier, kind, e.Span)
 		readings, next := slices.Collect(Readings(log.SectionBody(section))), 0
 		for i := range readings {
 			var same []earlierSample
@@ -82,7 +83,7 @@ func WithCopiesUnheard(e *log.Entry, earlier []*log.Entry) *log.Entry {
 			case r.Mode == Alive && rest == nil:
 				r.Guess = IsNew
 			case r.Mode == Timed:
-				if next, same = atTimeOf(had, next, r); len(same) > 0 {
+				if next, same = atTimeOf(own.had, next, r); len(same) > 0 {
 					r.Mode = Last
 				}
 			}
@@ -96,6 +97,8 @@ func WithCopiesUnheard(e *log.Entry, earlier []*log.Entry) *log.Entry {
 type sieve struct {
 	had      []earlierSample // Of the kind at hand.
 	readings []Reading       // The same, of what is new.
+	unsorted []earlierSample // These two are for gather.
+	next     []int
 	used     []int
 	left     []sample.KindID
 	data     []byte
@@ -156,7 +159,8 @@ func (s *sieve) markLagging(e *log.Entry, earlier []*log.Entry) *log.Entry {
 	s.data = s.data[:0]
 	hasMarks := false
 	for kind, section := range e.FieldSections {
-		s.had, s.readings = appendEarlier(s.had[:0], earlier, kind, e.Span), slices.AppendSeq(s.readings[:0], Readings(log.SectionBody(section)))
+		s.gather(earlier, kind, e.Span)
+		s.readings = slices.AppendSeq(s.readings[:0], Readings(log.SectionBody(section)))
 		marks, next := 0, 0
 		for i := range s.readings {
 			r := &s.readings[i]
@@ -203,17 +207,45 @@ func leadOver(r *Reading, earlier []earlierSample, before []Reading) (lead int) 
 	return lead
 }
 
-// appendEarlier appends the samples of a kind in a span that came with times, by sensor and time.
-func appendEarlier(had []earlierSample, earlier []*log.Entry, kind sample.KindID, span sample.Span) []earlierSample {
+// gather sets had to the samples of a kind in a span that came with times, by sensor and time.
+// Each entry's are by sensor, and entries mostly follow each other in time, so it counts them into place.
+func (s *sieve) gather(earlier []*log.Entry, kind sample.KindID, span sample.Span) {
+	s.unsorted, s.next = s.unsorted[:0], s.next[:0]
 	for of, e := range earlier {
 		for r := range readingsOf(e, kind) {
 			if r.Mode == Timed && span.Has(r.Farm()) {
-				had = append(had, earlierSample{*r, of})
+				s.next = append(s.next, make([]int, max(0, int(r.Sensor)+1-len(s.next)))...)
+				s.unsorted = append(s.unsorted, earlierSample{*r, of})
+				s.next[r.Sensor]++
 			}
 		}
 	}
-	slices.SortFunc(had, func(a, b earlierSample) int { return bySensorAndTime(&a.Reading, &b.Reading) })
-	return had
+	if isInOrder(s.unsorted) {
+		s.had, s.unsorted = s.unsorted, s.had
+		return
+	}
+	start := 0
+	for sensor, count := range s.next {
+		s.next[sensor], start = start, start+count
+	}
+	s.had = slices.Grow(s.had[:0], start)[:start]
+	for i := range s.unsorted {
+		next := &s.next[s.unsorted[i].Sensor]
+		s.had[*next] = s.unsorted[i]
+		*next++
+	}
+	if !isInOrder(s.had) {
+		slices.SortStableFunc(s.had, func(a, b earlierSample) int { return bySensorAndTime(&a.Reading, &b.Reading) })
+	}
+}
+
+func isInOrder(samples []earlierSample) bool {
+	for i := 1; i < len(samples); i++ {
+		if bySensorAndTime(&samples[i-1].Reading, &samples[i].Reading) > 0 {
+			return false
+		}
+	}
+	return true
 }
 
 // atTimeOf returns the place of a sample among others, and those that have its sensor and time. It looks from some place on, as samples come in that order.

@@ -45,7 +45,7 @@ func TestWhatIsLeftOfATwinsEntry(t *testing.T) {
 		"a quality differs":         {entry(5, 6, false, func(r *series.Reading) { r.Quality = sample.Bad }), signed, "[] [5 6 5 6]"},
 		"one has no time of itself": {entry(5, 6, false, func(r *series.Reading) { r.Mode = series.Untimed }), signed, "[1] [6]"},
 	} {
-		rest, used := series.WithoutRepeats(c.e, c.earlier)
+		rest, used, _ := series.WithoutRepeats(c.e, c.earlier)
 		got := fmt.Sprint(used, " nothing")
 		if rest != nil {
 			var left []any
@@ -67,7 +67,7 @@ func TestAValueThatReturnsWithinARoundedTimeIsNoTwinsCopy(t *testing.T) {
 		body := series.AppendReadings(nil, []series.Reading{{Time: sample.Second, Value: value}})
 		return &log.Entry{Form: log.Field, Kinds: sample.KindsOf(1), Span: sample.Span{From: sample.Second - 1, To: sample.Second}, Data: log.AppendSection(nil, 1, body)}
 	}
-	if rest, _ := series.WithoutRepeats(entry(5), []*log.Entry{entry(5), entry(7)}); rest == nil {
+	if rest, _, _ := series.WithoutRepeats(entry(5), []*log.Entry{entry(5), entry(7)}); rest == nil {
 		t.Error("the third of 5, 7, 5 is dropped")
 	}
 }
