@@ -43,3 +43,32 @@ func TestAStandbysCopyIsFollowedByMoreTrouble(t *testing.T) {
 		})
 	}
 }
+
+// A line gateway is answered without the late holder, and never sends those samples again. Its switch changes all the while.
+func TestAnAnswerWithoutAHolderIsFollowedByMoreTrouble(t *testing.T) {
+	const at = 61*second + 30*milli
+	dies := fault{kind: powerOff, at: at, length: 6 * second, farm: 1, machine: 4}
+	for name, faults := range map[string][]fault{
+		"the holder was only slow": {{kind: pause, at: at, length: 380 * milli, farm: 1, machine: 4}},
+		"the other dies too":       {dies, {kind: powerOff, at: at + 350*milli, length: 6 * second, farm: 1, machine: 5}},
+		"the other dies instead":   {{kind: pause, at: at, length: 380 * milli, farm: 1, machine: 4}, {kind: powerOff, at: at + 350*milli, length: 6 * second, farm: 1, machine: 3}},
+	} {
+		for _, isTwin := range []bool{false, true} {
+			t.Run(fmt.Sprint(name, " ", isTwin), func(t *testing.T) {
+				both := rule{"both", "read nacelle temp | alert if above 70 | snapshot only tap position, power", rawLimit.anomaly}
+				s := small(both)
+				s.edges, s.turbines, s.fresh, s.taps = 5, 5, true, []tap{{0, 0}}
+				s.gateways = []habit{{protocol: line, components: []string{"nacelle", "grid", tapComponent}, ownStamps: true}}
+				if isTwin {
+					s.gateways[0].becomeTwin(secondFeed{})
+				}
+				for i := range sample.Time(6) {
+					s.taps = append(s.taps, tap{at + i*150*milli, float64(1 + i)})
+				}
+				s.trip(both, 1, 0, at-30*second+150*milli)
+				s.add(faults...)
+				play(t, s, nil, completeAlerts(s.turbines))
+			})
+		}
+	}
+}
