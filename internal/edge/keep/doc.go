@@ -7,6 +7,8 @@
 // acknowledges once its own log has synced and the standby has acknowledged, which that does once its log has.
 // Each sender keeps a ticket until then, and sends again if the receiver changes or says that it lacks it (resend.go).
 //
+// While a holder is late and a window's end waits for it, the other gets the lane's newest entries onto disks without it (rescue.go).
+//
 // Thousands of entries may wait at once, so nothing that is done for one looks at the others (unsettled.go, agenda.go).
 //
 // No edge refuses an entry because it is not the right one for it. Entries form a set that only grows,

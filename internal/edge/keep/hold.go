@@ -226,9 +226,9 @@ func (k *Keeper) Synced(log.Stamp) {
 	k.answer(answers)
 }
 
-// settle adds the answers for an entry, if it has now become safe or been given up. The caller holds k.mu.
+// settle adds the answers for an entry, the first time that it is safe or given up. The caller holds k.mu.
 func (k *Keeper) settle(h *held, answers []answer) []answer {
-	if !h.synced || !h.copied && !h.abandoned || h.safe {
+	if !h.synced || !h.copied && !h.abandoned || h.place == nil {
 		return answers
 	}
 	h.safe = h.copied
