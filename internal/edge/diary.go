@@ -52,7 +52,7 @@ func (e *Edge) runDiary(ctx context.Context) {
 			continue
 		}
 		// If the disk fails, the log says so, and the other edges still have this one's word.
-		if file, err := durable.Replace(e.opts.FS, e.diaryPath(), marshalSummed(nil, e.presence.Diary(time.Now()))); err == nil {
+		if file, err := durable.Replace(e.opts.FS, e.diaryPath(), marshalSummed(nil, e.presence.KeptDiary(time.Now()))); err == nil {
 			file.Close()
 		}
 	}

@@ -39,7 +39,7 @@ func (e *Edge) look(beat bool) {
 	}
 	sight := presence.Sight{
 		Beat: beat, Leader: e.ledger.Leader(), Ready: e.ledger.Ready(),
-		InReach: e.mesh.Statuses(), HearsPeer: e.mesh.HearsAPeer(), HearsHQ: e.uplink.HearsHeadquarters(),
+		InReach: e.mesh.Statuses(), HearsPeer: e.mesh.HearsAPeer(), HearsHQ: e.uplink.HearsHeadquarters(), DiskFails: e.log.Failing(),
 	}
 	for _, m := range e.ledger.Members() {
 		sight.Members = append(sight.Members, m.Name)

@@ -4,6 +4,14 @@
 
 **How it shows.** Every edge's disk is full, so what they read by Modbus is only in memory. An alert is shown as provisional. The edges are restarted, and it is withdrawn. Coverage lists nothing as unjudged, and the record says `farm_down` or `source_silent`.
 
-**Cause,** by reading. No loss is noted for what neither the spool nor the log could take. A review spares an alert only for a hole that is the farm's, and `farm_down` is put only on records' gaps.
+**Causes.**
+- A review spared an alert only for a hole that is the farm's. This one passes for the source's, since nothing of that time reached a disk.
+- If the edges were restarted in turn, the others' diaries said that the farm had been listening. The time was then not even `farm_down`, and a false silence was confirmed.
+- A review that was under way as the alert came back from headquarters took it for absent, though it had never weighed it. The next review then didn't either. That could befall any alert of an edge that is apart.
 
-**Open.** No fix has been tried.
+**Fix.** An alert of a time in which the farm seems to have been down is disproved only by samples, and not by their absence (`flow/apart.go`). Samples that were moved, and values in doubt, still withdraw it.
+What an edge tells of its life ends where its disk failed, until that mends (`presence.KeptDiary`). A review leaves alone such an alert if it was not told of it.
+
+**A wrong guess:** to go by when the alert was raised. An edge whose disk is still full hands over samples from its memory after the quorum's return, and is then restarted too.
+
+**Test.** `TestAnAlertStandsThoughItsSamplesNeverReachedADisk` failed in all three of its stories. On real processes the finder's alert is now confirmed, and names what it lacks.

@@ -3,11 +3,14 @@ package flow
 import (
 	"slices"
 
+	"github.com/windsnap/windsnap/internal/edge/series"
 	"github.com/windsnap/windsnap/internal/edge/state"
 	"github.com/windsnap/windsnap/internal/sample"
+	"github.com/windsnap/windsnap/internal/snapshot/records"
 )
 
 // An alert of an edge that is out of reach comes to the ledger by way of headquarters. Only samples can disprove it, and not their absence.
+// The same goes for one of a time in which the farm seems to have been down: its edge may have stopped before any of that was on a disk.
 
 // apartThrough returns the end of the last hole in which such an edge had input for the time that the run has come to, or zero.
 func (r *run) apartThrough(believed *finding) (end sample.Time) {
@@ -28,6 +31,41 @@ func (r *run) apartThrough(believed *finding) (end sample.Time) {
 		}
 	}
 	return end
+}
+
+// unkeptThrough returns the end of such a time, if the run has come into one and has no input at all, or else zero.
+// A hole of only some sensors may be of samples that were moved to their right times.
+func (r *run) unkeptThrough(believed *finding) (end sample.Time) {
+	if !r.wasDeaf(r.done) || r.isSilence(believed) {
+		return 0
+	}
+	for _, g := range r.raw {
+		i := slices.IndexFunc(r.holes[g], func(hole series.Hole) bool {
+			return hole.Span.Has(r.done) && !hole.Some && hole.Reason != records.SourceDropped
+		})
+		if i < 0 {
+			return 0
+		}
+		end = max(end, r.holes[g][i].Span.To)
+	}
+	return end
+}
+
+// declareUnkept lists that time as unjudged, since an alert has shown that the farm had samples then.
+func (r *run) declareUnkept() {
+	for _, span := range r.deaf {
+		if span.Has(r.done) {
+			r.unjudged = r.unjudged.Add(span)
+		}
+	}
+}
+
+func (r *run) wasDeaf(at sample.Time) bool { return r.deaf.Meets(sample.Span{From: at - 1, To: at}) }
+
+// cameUnweighed reports whether the ledger has got such an alert since the run began. Its time is judged again for that.
+func (r *run) cameUnweighed(farm *state.State, alert state.Dated) bool {
+	return farm.Alerts[alert.ID].Standing == records.Provisional && (farm.WasJudgedApart(alert.Time) || r.wasDeaf(alert.Time)) &&
+		!slices.ContainsFunc(r.toldOf, func(f *finding) bool { return f.id == alert.ID })
 }
 
 // isOfSensorIn reports whether an alert is of one of a group's sensors. What it lacked of that group was then another's.

@@ -42,7 +42,7 @@ func (r *run) give(believed, clears []*finding) {
 
 // believe sets what the run must take as given after some time, which it has not passed.
 func (r *run) believe(believed []*finding, after sample.Time) {
-	r.givens = nil
+	r.givens, r.toldOf = nil, believed
 	for _, f := range believed {
 		r.givens = append(r.givens, given{f.Time, f, (*run).passStart}, given{f.Ended, f, (*run).passEnd})
 		if len(r.forgotten) > 0 {
@@ -88,7 +88,7 @@ func (r *run) lacksCauseThrough(believed *finding) sample.Time {
 	counts := func(hole series.Hole) bool {
 		return series.LostByFarm(hole.Reason) && (isOfItsEnd || r.canHide(hole, believed))
 	}
-	lost := max(r.holes.through(r.bearsOn(r.done, r.done), counts), r.apartThrough(believed))
+	lost := max(r.holes.through(r.bearsOn(r.done, r.done), counts), r.apartThrough(believed), r.unkeptThrough(believed))
 	if believed.belief < asConfirmed {
 		return lost
 	}
@@ -98,7 +98,7 @@ func (r *run) lacksCauseThrough(believed *finding) sample.Time {
 // hasAllThatRaised reports whether an alert was itself raised without all that is lost. The run then knows no less than the one that raised it.
 // What a silence names may have been at hand all the same, and one that was taken as given names what the farm has lost since.
 func (r *run) hasAllThatRaised(believed *finding) bool {
-	if believed.Unproven || r.isSilence(believed) || r.apartThrough(believed) != 0 || believed.belief >= asConfirmed && r.holes.doubtedThrough(r.done) != 0 {
+	if believed.Unproven || r.isSilence(believed) || max(r.apartThrough(believed), r.unkeptThrough(believed)) != 0 || believed.belief >= asConfirmed && r.holes.doubtedThrough(r.done) != 0 {
 		return false
 	}
 	for g, list := range r.holes {
@@ -140,7 +140,9 @@ func (r *run) passStart(believed *finding) {
 	r.endBefore(believed)
 	f := &finding{Finding: believed.Finding, id: believed.id, restless: believed.Time, belief: believed.belief, isApart: believed.isApart}
 	f.Ended, f.EndUnsure, f.Unchecked, f.Waited, f.Unproven = 0, false, false, nil, true
-	r.raise(f)
+	if r.raise(f); r.unkeptThrough(believed) != 0 {
+		r.declareUnkept()
+	}
 	r.stages.Begin(r.episode(f.Key), max(r.done, lacking))
 }
 

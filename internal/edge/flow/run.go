@@ -25,6 +25,7 @@ type run struct {
 	presumed           map[sample.Group]sample.Span // The latest hearings of each group that were.
 	timings            map[sample.Group]records.Caveats
 	blind              sample.Spans
+	deaf               sample.Spans // When the farm kept nothing that it heard, as it was last told.
 	heardLate          sample.Time // The end of the last stretch whose samples did not all come on time.
 	// lostThrough is the end of the last span that it went without because the farm has lost it for good.
 	lostThrough sample.Time
@@ -38,6 +39,8 @@ type run struct {
 	givens  []given
 	clears  []*finding
 	cleared map[records.AlertID]*clearing
+	// toldOf is the alerts that it was last asked to believe.
+	toldOf []*finding
 	// forgotten has the alerts of whose waits the ledger lacks those from the run's start up to some time.
 	forgotten map[records.AlertID]sample.Time
 	// recovered has when each key last had an end that was taken as given.
@@ -178,7 +181,7 @@ func (r *run) expect(farm *state.State, span sample.Span) {
 			break
 		}
 		alert := farm.Alerts[dated.ID]
-		if dated.Time <= span.To && alert.Standing != records.Withdrawn && r.changed[dated.ID] == nil {
+		if dated.Time <= span.To && alert.Standing != records.Withdrawn && r.changed[dated.ID] == nil && !r.cameUnweighed(farm, dated) {
 			r.changed[dated.ID] = &finding{Finding: alert.Finding(), id: dated.ID, origin: absent}
 		}
 	}
@@ -198,6 +201,7 @@ func (r *run) feed(input int, stretch *series.Stretch, deaf sample.Spans) {
 	if r.cursors[input] = span.To; len(stretch.Runs) > 0 {
 		r.emptyThrough = min(r.emptyThrough, span.From)
 	}
+	r.deaf = deaf
 	r.guard.Do(func() { r.feedSpan(input, stretch, span, deaf) })
 }
 

@@ -42,7 +42,7 @@ func last(spans sample.Spans) sample.Span {
 	return spans[len(spans)-1]
 }
 
-// until leaves out what was dated by a clock that was ahead.
+// until leaves out what is dated later, as by a clock that was ahead.
 func (d Diary) until(now sample.Time) (past Diary) {
 	for _, life := range d {
 		life.Ran, life.Heard = life.Ran.Clip(sample.Span{To: now}), life.Heard.Clip(sample.Span{To: now})
@@ -57,6 +57,23 @@ type diarist struct {
 	others     Diary
 	awakeSince sample.Time // When it started, or woke from a long freeze.
 	company    sample.Span // The latest time in which it kept hearing other machines.
+	failsSince sample.Time // Since when its disk has taken nothing, or zero.
+}
+
+func (d *diarist) noteDisk(now sample.Time, fails bool) {
+	if !fails {
+		d.failsSince = 0
+	} else if d.failsSince == 0 {
+		d.failsSince = now
+	}
+}
+
+// kept ends its own life where its disk failed, until that mends. If the process ends first, nothing is left of what it heard since.
+func (d *diarist) kept() Diary {
+	if d.failsSince == 0 {
+		return d.all()
+	}
+	return append(slices.Clone(d.others), Diary{d.own}.until(d.failsSince)...)
 }
 
 func (d *diarist) step(now, woke, arrived sample.Time, inCompany bool) {
@@ -103,6 +120,14 @@ func (j *Judge) Diary(now time.Time) Diary {
 	return j.diarist.all()
 }
 
+// KeptDiary is as much of that as would be true if the process ended now.
+func (j *Judge) KeptDiary(now time.Time) Diary {
+	j.mu.Lock()
+	defer j.mu.Unlock()
+	j.diarist.step(sample.At(now), j.freezes.WokeFromLong(now), sample.Time(j.arrived.Load()), false)
+	return j.diarist.kept()
+}
+
 func (d *diarist) all() Diary { return append(slices.Clone(d.others), d.own) }
 
 // Trade takes what other edges have told of themselves, and returns what this one has to tell.
@@ -117,7 +142,7 @@ func (j *Judge) Trade(told Diary) (own Diary) {
 			d.others[i] = life
 		}
 	}
-	return slices.DeleteFunc(d.all(), func(life Life) bool { return life.Edge != j.self })
+	return slices.DeleteFunc(d.kept(), func(life Life) bool { return life.Edge != j.self })
 }
 
 // Forget drops what ended by some time, but for how long each edge's latest processes lived.

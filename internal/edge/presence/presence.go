@@ -61,6 +61,8 @@ type Sight struct {
 	HearsPeer, HearsHQ bool
 	// Eased is the ledger's.
 	Eased Eased
+	// DiskFails says that what the edge hears is only in its memory.
+	DiskFails bool
 }
 
 // Verdict is how things stand for an edge.
@@ -140,6 +142,7 @@ func (j *Judge) Step(now time.Time, sight Sight) {
 		j.calm.cutOffUntil = at
 	}
 	j.diarist.step(at, j.freezes.WokeFromLong(now), arrived, led || sight.HearsPeer || sight.HearsHQ)
+	j.diarist.noteDisk(at, sight.DiskFails)
 	if sight.Beat {
 		j.pacer.Step(sight.InReach, sight.Eased)
 		j.relief.step(now, j.pacer.Crawls(j.self), sight.Eased[j.self])

@@ -89,7 +89,7 @@ func (s *Stages) runReports(ctx context.Context) {
 		report.Undated = s.undated()
 		lagging.addTo(report, s, number)
 		now := time.Now()
-		diary := s.Presence.Diary(now)
+		diary := s.Presence.KeptDiary(now)
 		s.Ledger.Read(func(farm *state.State) { _, report.Heard = farm.Listening(diary, sample.At(now)) })
 		late = s.commitReport(ctx, report, number)
 	}
