@@ -127,7 +127,13 @@ func (s sink) Add(ctx context.Context, gateway string, e log.Entry, kept func())
 // Behind goes by the edges in reach.
 func (s sink) Behind() sample.Time { return s.mesh.Behind() }
 
-// Ahead does too.
+// LedgerTime goes by this edge's copy.
+func (s sink) LedgerTime() (now sample.Time) {
+	s.Read(func(farm *state.State) { now = farm.Now })
+	return now
+}
+
+// Ahead goes by the edges in reach.
 func (s sink) Ahead() sample.Time { return s.mesh.FarAhead() }
 
 // Gather reads the logs of all the edges in reach.

@@ -9,6 +9,7 @@ import (
 	"github.com/windsnap/windsnap/internal/edge/dating"
 	"github.com/windsnap/windsnap/internal/edge/ingest"
 	"github.com/windsnap/windsnap/internal/edge/log"
+	"github.com/windsnap/windsnap/internal/edge/presence"
 	"github.com/windsnap/windsnap/internal/edge/series"
 	"github.com/windsnap/windsnap/internal/sample"
 	"github.com/windsnap/windsnap/internal/snapshot/records"
@@ -21,6 +22,8 @@ const (
 	longestBacklog = sample.Hour
 	// A stamp that is on time as it is keeps no offset of over longestFlush: its clock has been put right.
 	longestFlush = sample.Minute
+	// A source that is over longestOutage beyond the ledger's time is fast, whatever the edges' clocks say.
+	longestOutage = 7 * 24 * sample.Hour
 	// A message waits for the ledger for no more than ledgerPatience, and after a failure none does for retryAfter.
 	ledgerPatience = 500 * time.Millisecond
 	retryAfter     = 5 * sample.Second
@@ -39,7 +42,7 @@ type clockWatch struct {
 func (t *turbine) correctTimes(ctx context.Context, p *Part, arrived sample.Time) {
 	clocks := t.currentClocks()
 	if len(clocks) > 0 || p.times.To > arrived+tolerance {
-		arrived += t.sink.Behind() // To an edge whose own clock is slow, every source would seem fast.
+		arrived += behind(t.sink, p.latestBy(clocks, arrived), arrived) // To an edge whose own clock is slow, every source would seem fast.
 	}
 	if len(clocks) == 0 && p.times.To <= arrived+tolerance && len(p.steps) == 0 {
 		return
@@ -68,11 +71,39 @@ func (t *turbine) correctTimes(ctx context.Context, p *Part, arrived sample.Time
 	}
 }
 
+// behind returns how far this edge's clock is slow, given a source's latest time. Most of the edges show that.
+// If they all read a time from before their ledger's, they may all be slow, by an outage of unknown length more. They then prove no source fast.
+func behind(sink Sink, latest, arrived sample.Time) sample.Time {
+	if known := sink.Behind(); known != 0 || latest <= arrived+tolerance {
+		return known
+	}
+	if reached := sink.LedgerTime(); reached > sample.Now()+presence.ClockLimit && latest < reached+longestOutage {
+		return latest - arrived
+	}
+	return 0
+}
+
+// latestBy returns the part's latest time with its offset, or arrived if none of its stamps lies after that.
+func (p *Part) latestBy(clocks []records.Clock, arrived sample.Time) sample.Time {
+	latest := arrived
+	if p.times.To <= arrived+tolerance {
+		return latest
+	}
+	for sensor, readings := range p.sensors() {
+		for i := range readings {
+			if r := &readings[i]; r.HasTime() && r.Time > latest {
+				latest = max(latest, r.Time+offsetAt(clocks, sensor, r.Time))
+			}
+		}
+	}
+	return latest
+}
+
 // arriveByFarmTime keeps an edge whose own clock is slow from logging samples as having come before their time, which would prove their source fast.
 func (w *Write) arriveByFarmTime(entries []log.Entry) {
 	for i := range entries {
 		if e := &entries[i]; e.Span.To > e.Arrived+tolerance {
-			e.Arrived = min(e.Arrived+w.in.Sink.Behind(), e.Span.To)
+			e.Arrived = min(e.Arrived+behind(w.in.Sink, e.Span.To, e.Arrived), e.Span.To)
 		}
 	}
 }

@@ -30,6 +30,8 @@ type Sink interface {
 	Standing() sample.Time
 	// Behind returns how far this machine's clock is behind those of most of its farm.
 	Behind() sample.Time
+	// LedgerTime returns the latest time that the farm's ledger has had.
+	LedgerTime() sample.Time
 	// Ahead returns how far it is ahead of those, if that is so far that the farm drops the machine.
 	Ahead() sample.Time
 	// Declared returns the digest that release 0.4.0 kept of a Sparkplug device's last birth, or zero.

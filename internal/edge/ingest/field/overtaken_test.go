@@ -58,6 +58,27 @@ func TestAChangeThatWasOnlyHeldUpKeepsItsTime(t *testing.T) {
 	}
 }
 
+// All the edges have started an hour behind, ten minutes after they stopped.
+func TestEdgesThatAreBehindTheirLedgerProveNoSourceFast(t *testing.T) {
+	withClocks(t, func(s *site) {
+		s.farm.LedgerAt.Store(int64(sample.Now() + 50*sample.Minute))
+		s.steady(5*time.Second, sample.Hour)
+		entries := s.farm.Entries(1)
+		if clocks := s.farm.Clocks(1); len(entries) == 0 || len(clocks) > 0 {
+			s.Errorf("it has %d entries, and the clocks %+v", len(entries), clocks)
+		}
+		for _, e := range entries {
+			if e.Span.To > e.Arrived {
+				s.Fatalf("a sample came %v s before its time", (e.Span.To - e.Arrived).Seconds())
+			}
+		}
+		s.steady(time.Second, 365*24*sample.Hour)
+		if clocks := s.farm.Clocks(1); len(clocks) != 1 {
+			s.Errorf("once the source is a year fast, it has %+v", clocks)
+		}
+	})
+}
+
 func TestAnEdgesOwnSlowClockGivesNoSourceAnOffset(t *testing.T) {
 	withClocks(t, func(s *site) {
 		s.farm.Slow = 4 * second

@@ -31,6 +31,8 @@ type Log struct {
 	Discard bool
 	// Slow, set before use, is how far the edges' clocks are behind the farm's.
 	Slow sample.Time
+	// LedgerAt is the latest time that the ledger has had.
+	LedgerAt atomic.Int64
 	// NoQuorum makes SetClock fail, and NoDisk makes Add fail.
 	NoQuorum, NoDisk atomic.Bool
 	// Away, if set, hides the entries that pass it, as if their edges were away.
@@ -80,6 +82,9 @@ func (l *Log) Standing() sample.Time { return sample.Time(l.Rejoins.Load()) }
 
 // Behind implements field.Sink.
 func (l *Log) Behind() sample.Time { return max(0, l.Slow) }
+
+// LedgerTime implements field.Sink.
+func (l *Log) LedgerTime() sample.Time { return sample.Time(l.LedgerAt.Load()) }
 
 // Ahead implements field.Sink.
 func (l *Log) Ahead() sample.Time { return max(0, -l.Slow) }
