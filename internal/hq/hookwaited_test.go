@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/windsnap/windsnap/internal/base/must"
+	"github.com/windsnap/windsnap/internal/sample"
 	"github.com/windsnap/windsnap/internal/snapshot/assemble"
 	"github.com/windsnap/windsnap/internal/web/model"
 )
@@ -29,6 +30,19 @@ func TestAlertsThatWaitedOutAnOutageAreAllNamedAndAFloodStaysOneMessage(t *testi
 		c.raiseApart(2)
 		c.editHook(func(w *model.Webhook) { w.URL = newAddress })
 		c.hears(5*time.Second, "alert_raised 1, alert_raised 20, alert_raised 5, alert_raised 30, alert_raised 2")
+	})
+}
+
+// As after a link's outage. The last 30 were a flood.
+func TestAlertsThatOnlyArriveTogetherAreAllNamed(t *testing.T) {
+	inBubble(t, 3, 1, func(r *rig) {
+		c := r.onCall(model.Webhook{})
+		c.f.wait(2 * time.Minute)
+		began := sample.Now() - 90*sample.Second
+		for i := range sample.Time(56) {
+			c.f.raise(c.alert(c.oil, 1, 1, began+min(i, 26)*2*sample.Second+i*sample.Millisecond))
+		}
+		c.hears(5*time.Second, "alert_raised 20, alert_raised 6, alert_raised 30")
 	})
 }
 

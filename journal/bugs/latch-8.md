@@ -6,4 +6,8 @@
 
 **Cause.** A flood is told by arrivals at headquarters, and not by when each was raised.
 
-**Open.** No fix has been tried.
+**Fix.** Before it makes a message of over 20 alerts, headquarters deals them by their own times, and queues each share as an event (`hook/split.go`). So a gateway's backlog makes no flood either. A pager's incident stays one page, and so does what a person does to many alerts at once.
+
+**Not chosen.** To deal them as they are queued. A storm's alerts come in no order, and would have made many messages.
+
+**Test.** `TestAlertsThatOnlyArriveTogetherAreAllNamed`. The finder's story passes on real processes.

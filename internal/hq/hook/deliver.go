@@ -138,7 +138,7 @@ func (s *server) advance(ctx context.Context) (pause time.Duration, done bool, e
 	}
 	b := archive.Batch{If: []archive.Condition{stored.Unchanged()}}
 	if stored.Value == nil {
-		if pause, done, err = s.gather(&b, s.hook.ID); pause > 0 || done || err != nil {
+		if pause, done, err = s.gather(&b, s.hook); pause > 0 || done || err != nil {
 			return pause, done, err
 		}
 	} else {
@@ -153,7 +153,8 @@ func (s *server) advance(ctx context.Context) (pause time.Duration, done bool, e
 
 // gather moves waiting events of the oldest one's type into a message, as many as notify.Load lets share one.
 // None overtakes an earlier event of its incident or of one of its alerts, and each change of a link is a message of its own.
-func (c *Config) gather(b *archive.Batch, hookID string) (pause time.Duration, done bool, err error) {
+func (c *Config) gather(b *archive.Batch, hook model.Webhook) (pause time.Duration, done bool, err error) {
+	hookID := hook.ID
 	var first event
 	var taken []index.Record[event]
 	var load notify.Load
@@ -196,6 +197,11 @@ func (c *Config) gather(b *archive.Batch, hookID string) (pause time.Duration, d
 	}
 	if isDropped, err := c.dropUntried(b, hookID, first); isDropped || err != nil {
 		return 0, false, err
+	}
+	if isPage := hook.IsPager() && last.Incident.ID != "" || last.IsReminder; !isPage {
+		if isSplit, err := c.split(b, taken[0].Key, last); isSplit || err != nil {
+			return 0, false, err
+		}
 	}
 	message, err := c.compose(hookID, last)
 	if message != nil {

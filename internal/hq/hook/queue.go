@@ -52,7 +52,7 @@ type event struct {
 	Opens bool `cbor:",omitempty"`
 	// WasPaged says of alerts that wait under a shelf that the webhook has heard of them, and is owed their end.
 	WasPaged bool `cbor:",omitempty"`
-	// Came is when its alerts reached headquarters, if they have waited since. So a wait can follow a change of its length, and what has waited is no flood.
+	// Came is when its alerts reached headquarters, if they have waited since, or when they happened, if it is split. So a wait can follow a change of its length, and what has waited is no flood.
 	Came sample.Time `cbor:",omitempty"`
 }
 

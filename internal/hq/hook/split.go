@@ -1,0 +1,44 @@
+package hook
+
+import (
+	"encoding/binary"
+	"slices"
+
+	"github.com/windsnap/windsnap/api"
+	"github.com/windsnap/windsnap/internal/hq/archive"
+	"github.com/windsnap/windsnap/internal/hq/index"
+	"github.com/windsnap/windsnap/internal/sample"
+	"github.com/windsnap/windsnap/internal/snapshot/records"
+	"github.com/windsnap/windsnap/internal/web/notify"
+)
+
+// split puts an event back in its queue, at a key, as several, if its alerts only came together and did not happen so.
+// A link's outage or a gateway's backlog makes no flood of them. What people do to many alerts at once is one.
+func (c *Config) split(b *archive.Batch, key []byte, e event) (isSplit bool, err error) {
+	if len(e.Alerts) <= notify.Listed || e.Type == api.HookAlertAcked || e.Type == api.HookAlertReviewed {
+		return false, nil
+	}
+	happened := map[records.AlertID]sample.Time{}
+	for _, id := range e.Alerts {
+		row, err := index.GetRow(c.Archive, id)
+		if err != nil {
+			return false, err
+		}
+		if row.Value == nil {
+			continue
+		}
+		a := row.Value.View()
+		if happened[id] = a.Time; e.Type == api.HookAlertCleared && a.Cleared != 0 {
+			happened[id] = a.Cleared
+		}
+	}
+	loads := notify.Loads(e.Alerts, func(id records.AlertID) sample.Time { return happened[id] })
+	if len(loads) == 1 {
+		return false, nil
+	}
+	for i, load := range loads {
+		e.Alerts, e.Came = load, max(1, happened[load[0]])
+		index.Set(b, binary.BigEndian.AppendUint32(slices.Clip(key), uint32(i)), e)
+	}
+	return true, nil
+}
