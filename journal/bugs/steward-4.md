@@ -8,4 +8,8 @@
 
 **What failed.** To leave out a short line's last value if hardly any of the first rows is short. An independent test of that found sound files that lost values, or were refused, once their last sensor was out of order for a while. It is undone.
 
-**Open.** A lone short line looks the same in both kinds of file. One that has an empty last cell somewhere would show that its writer leaves none off.
+**Fix.** A short line's last number is left out and listed if it is narrower than others of its column, unless the file has shown that its writer leaves cells off: by two short lines among its first, or within 100 lines of each other (`csvfile/cuts.go`). So no sound file is refused.
+
+**Cost.** A sound file can lose, and list, the narrow last number of a lone short line, or of the first of a run. That looks the same as a cut.
+
+**Tests.** `TestTheLastNumberOfALineThatIsCutShortIsLeftOut` and `TestAFileWhoseLastSensorFailsIsNotRefused`.

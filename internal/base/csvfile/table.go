@@ -74,6 +74,7 @@ type Reader struct {
 	line    int
 	// followsHead says that the header came again just before the row.
 	followsHead bool
+	cuts        cuts
 	err         error
 }
 
@@ -118,6 +119,7 @@ func Open(in io.Reader, o Options) (*Reader, error) {
 		return nil, err
 	}
 	r.Columns, r.marks = r.layout.columns(), r.layout.decimalMarks(o.Decimal)
+	r.cuts = newCuts(r.layout.data, len(r.Columns))
 	r.csv = newCSV(r.guard, r.layout.separator)
 	r.csv.ReuseRecord = true
 	return r, nil
@@ -172,6 +174,7 @@ func (r *Reader) Next() bool {
 			r.err = &Error{Line: r.line, Odd: true, Reason: fmt.Sprintf("the row has %d cells and the header has %d: a cell that holds '%c' needs quotes around it",
 				len(cells), len(r.Columns), r.layout.separator)}
 		default:
+			r.cuts.note(cells, r.line)
 			return true
 		}
 	}

@@ -66,6 +66,22 @@ func TestAStrayQuoteInAnyColumnRefusesTheFile(t *testing.T) {
 	}
 }
 
+func TestTheLastNumberOfALineThatIsCutShortIsLeftOut(t *testing.T) {
+	file, rows, err := imported(t, Import{}, goodLines(200)+"2024-03-06 00:00:00,1,15\n")
+	if err != nil || len(rows) != 400 || !strings.Contains(fmt.Sprint(file.Odd), "cut short") {
+		t.Errorf("%d values are stored, and it says %q, %v", len(rows), file.Odd, err)
+	}
+}
+
+// Its writer leaves off empty cells, and the last sensor is out of order from when the power falls to 0. Only that line can't be told from a cut.
+func TestAFileWhoseLastSensorFailsIsNotRefused(t *testing.T) {
+	whole := goodLines(12_000)
+	file, rows, err := imported(t, Import{}, whole+strings.ReplaceAll(goodLines(12_500)[len(whole):], ",7\n", "\n"))
+	if err != nil || len(rows) < 24_499 || len(file.Odd) > 1 {
+		t.Errorf("%d values are stored, and it says %q, %v", len(rows), file.Odd, err)
+	}
+}
+
 func TestSoundLinesOfOtherShapesAreAllStored(t *testing.T) {
 	const remarks = "time,turbine,remark,power\n2024-03-04 00:00:00,1,,5,\n2024-03-04 00:10:00,1,"
 	for text, want := range map[string]int{

@@ -221,6 +221,9 @@ func (f *File) value(row api.TrendRow, s *sensor) (none api.TrendRow, v trend.Va
 			continue
 		}
 		number, err := f.table.Number(s.columns[stat])
+		if f.table.MayBeCut(s.columns[stat]) {
+			err = f.table.Oddf(s.columns[stat], "the line ends here, so this may be cut short")
+		}
 		if err != nil {
 			if isGood, unknown := f.table.IsGood(s.qualities); !isGood && unknown == nil { // A historian writes why in its place.
 				return none, v, nil
