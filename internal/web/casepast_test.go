@@ -124,6 +124,29 @@ func TestACaseFollowsItsSensorsIntoANewID(t *testing.T) {
 	equal(t, "rows of trends", strings.Count(trends, "\n"), 1+5*6)
 }
 
+func TestACaseGivesNoTwoSensorsOneName(t *testing.T) {
+	s := newCaseSite(t)
+	p := &pastCase{caseSite: s, start: trend.PeriodOf(s.now) - 20}
+	tag := func(tags ...string) func(*catalog.Catalog) {
+		return func(c *catalog.Catalog) { c.Kinds[0].Count, c.Kinds[0].Tags = len(tags), tags }
+	}
+	p.reimport(0, tag("B1", "B2", "B3", "B4", "B5", "B6"))
+	p.rule = must.Get(p.Rule(t.Context(), p.rule.ID))
+	p.send(0, 1, 1)
+	p.id = p.open(api.CaseRequest{Add: []string{p.raise(1, 2, 185)}})
+	p.reimport(3, func(c *catalog.Catalog) {
+		giveBearingsANewID(c)
+		c.Kinds[len(c.Kinds)-1].Tags = []string{"B2", "B3", "B4", "B5", "B6", "B7"}
+	})
+	id := sample.KindID(len(p.backend.Config().Catalog.Kinds) - 1)
+	p.send(id, 4, 1)
+	p.rule = must.Get(p.Rule(t.Context(), p.rule.ID))
+	must.Get(p.ChangeCase(t.Context(), p.id, api.CaseRequest{Add: []string{p.raise(1, 2, 100, func(a *model.Alert) { a.Key.Kind = id })}}))
+	if _, trends, _ := p.evidence(5); strings.Count(trends, " 6,") != 2 || strings.Count(trends, " 6 (B7),") != 1 {
+		t.Errorf("the trends are\n%s", trends)
+	}
+}
+
 func TestACaseOfOneFeederTakesInNoOthers(t *testing.T) {
 	s := newCaseSite(t)
 	raise := func(feeder, minutes int) string {

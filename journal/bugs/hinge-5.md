@@ -6,4 +6,6 @@
 
 **Cause.** `trendsOf` names each sensor by the first of the alerts' catalogues that has it, and doesn't look whether that name is taken.
 
-**Open.** No fix has been tried. The tag would tell them apart.
+**Fix.** A name that is taken gets the sensor's tag, as in `bearing temp 2 (B3)`, or else the catalogue's version.
+
+**Test.** `TestACaseGivesNoTwoSensorsOneName`. The finder's story passes on real processes.

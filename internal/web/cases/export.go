@@ -3,6 +3,7 @@ package cases
 import (
 	"cmp"
 	"errors"
+	"fmt"
 	"maps"
 	"slices"
 
@@ -196,8 +197,9 @@ func (s *Server) subjectsOf(members []model.Alert, present *catalog.Catalog) map
 }
 
 // trendsOf visits a turbine's, a kind at a time. A sensor comes once, as the first of the alerts' catalogues that has it names it.
+// If an earlier one has had that name, its tag is added, or else the catalogue's version.
 func (s *Server) trendsOf(c *serve.Call, q store.Query, of *subject, visit func(kind *catalog.Kind, rows []api.TrendRow, isRead bool) error) error {
-	kinds, given := slices.Clone(of.read), map[catalog.Sensor]bool{}
+	kinds, given, isTaken := slices.Clone(of.read), map[catalog.Sensor]bool{}, map[string]bool{}
 	addOnce(&kinds, of.saved...)
 	for i, past := range kinds {
 		kind, formerIDs := &past.cat.Kinds[past.id], past.cat.Forerunners(past.cat.Farm(q.Farm).Turbine(q.Turbines[0]), past.id)
@@ -213,10 +215,18 @@ func (s *Server) trendsOf(c *serve.Call, q store.Query, of *subject, visit func(
 		if q.Sensors == nil || i >= len(of.read) && len(given)+len(q.Sensors) > mostTrendSensors {
 			continue
 		}
+		renamed := map[string]string{}
 		for _, sensor := range q.Sensors {
-			given[catalog.Sensor{Kind: past.id, Index: sensor}] = true
+			name := kind.SensorName(sensor)
+			if isTaken[name] {
+				renamed[name] = fmt.Sprintf("%s (%s)", name, cmp.Or(kind.TagAt(sensor), fmt.Sprint("catalogue ", past.cat.Version)))
+			}
+			given[catalog.Sensor{Kind: past.id, Index: sensor}], isTaken[name] = true, true
 		}
 		rows, err := trends.Server{Core: s.Core}.OfKind(c, past.cat, q)
+		for i := range rows {
+			rows[i].Sensor = cmp.Or(renamed[rows[i].Sensor], rows[i].Sensor)
+		}
 		if err == nil {
 			err = visit(kind, rows, i < len(of.read))
 		}
