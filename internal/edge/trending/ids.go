@@ -56,6 +56,23 @@ func listedOf(cat *catalog.Catalog, imports []state.Import, farm int, g sample.G
 	return listed
 }
 
+// countedOf adds the time before a kind's import, unless one of its sensors has another id. A backlog may reach into that.
+func countedOf(cat *catalog.Catalog, imports []state.Import, farm int, g sample.Group) sample.Spans {
+	listed, kind := listedOf(cat, imports, farm, g), &cat.Kinds[g.Kind]
+	if len(listed) == 0 || listed[0].From == -sample.Forever {
+		return listed
+	}
+	for other := range cat.Kinds {
+		for sensor := range kind.Count {
+			if other != int(g.Kind) && kind.PlaceIn(&cat.Kinds[other], sensor) >= 0 {
+				return listed
+			}
+		}
+	}
+	listed[0].From = -sample.Forever
+	return listed
+}
+
 func (t *tally) isOfElder(e log.Entry) bool {
 	return slices.ContainsFunc(t.elders, func(old elder) bool { return e.Kinds.Has(old.shape.Kind) })
 }

@@ -30,7 +30,7 @@ func (m *Maker) sumHeld(ctx context.Context, t *tally, lateAt uint64) error {
 	var started sample.Time
 	var listed sample.Spans // At other times the value is that of another id, which counts it.
 	m.Read(func(farm *state.State) {
-		started, listed = farm.Started, listedOf(farm.Catalog(), farm.Imports, farm.Farm, t.group(t.kind))
+		started, listed = farm.Started, countedOf(farm.Catalog(), farm.Imports, farm.Farm, t.group(t.kind))
 	})
 	t.addHeld(&stretch, listed)
 	t.mayLack = t.mayLack || slices.ContainsFunc(stretch.Holes, func(h series.Hole) bool { return h.Reason == records.EdgesAway })

@@ -112,6 +112,21 @@ func TestSamplesThatAreKeptUnderTwoIDsCountUnderOne(t *testing.T) {
 	}
 }
 
+func TestAHeldBacklogFromBeforeItsSensorsImportCounts(t *testing.T) {
+	const added = 2
+	cat := catalog.Reference(1, 1)
+	farm := &state.State{Farm: 1, Config: &records.Config{Catalog: cat}}
+	farm.Imports = []state.Import{{At: testPeriod.End() + sample.Minute, Turbines: map[int]state.Fitting{1: {Kinds: sample.KindsOf(cat.Models[0].Kinds...).Minus(sample.KindsOf(added))}}}}
+	m := &Maker{Options: Options{Read: func(f func(*state.State)) { f(farm) }}}
+	m.Fetch = func(_ context.Context, _ sample.Group, span sample.Span, _ bool, _ uint64) (series.Stretch, error) {
+		return series.Stretch{Span: span, Runs: heldStretch(1).Runs}, nil
+	}
+	held := testTally(added, 1)
+	if err := m.sumHeld(t.Context(), held, 0); err != nil || held.row().Stats[0].Count != 600 {
+		t.Errorf("it has %+v: %v", held.row().Stats[0], err)
+	}
+}
+
 func TestAHeldValueCountsUnderTheIDOfItsTime(t *testing.T) {
 	cat, moved := catalog.Reference(1, 1), testPeriod.Start()+4*sample.Minute
 	const heir = 2

@@ -49,6 +49,7 @@ func readingsOf(out *row, phases []signal, span sample.Span) (readings []reading
 			out.note("Its voltage has a sample only each %.2g s, so a shorter dip may not show.", phase.interval.Seconds())
 		}
 		isWhole = isWhole && isSure && phase.interval <= longDip && phase.known.Covers(span)
+		phase = phase.bridged(briefDip, func(v float64) bool { return v < dipsAt*level })
 		for n, s := range phase.stretches {
 			readings = append(readings, reading{s.from, i, s.value, max(0, s.value/level)})
 			if n+1 == len(phase.stretches) || phase.stretches[n+1].from > s.to {
@@ -136,7 +137,7 @@ func findTrip(out *row, power signal, span sample.Span) {
 	var mayHideTrip bool
 	var stops int
 	defer func() { noteStops(out, stops) }()
-	for _, s := range power.stretches {
+	for _, s := range power.bridged(briefDip, func(v float64) bool { return v <= stopsAt*level }).stretches {
 		isUp := s.value > stopsAt*level
 		if down != 0 && end > first && (isUp || s.from > end) {
 			if stops++; out.Stop == nil || secondsIn(seen-down) > out.Stop.Seconds {

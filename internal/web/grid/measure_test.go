@@ -183,6 +183,28 @@ func sampled(kind catalog.Kind, step sample.Time, value func(seconds float64) fl
 	return out
 }
 
+func TestAMomentsGapSplitsNoDipAndNoStop(t *testing.T) {
+	down := func(to float64) signal {
+		return sampled(catalog.Kind{}, 10*sample.Millisecond, func(at float64) float64 {
+			switch {
+			case at < 0 || at >= 3:
+				return 700
+			case at < 2.8:
+				return to + 10
+			case at < 2.82:
+				return absent
+			}
+			return to
+		}).without(func(v float64) bool { return v == absent })
+	}
+	r := row{event: event}
+	findDips(&r, []signal{down(350)}, plan.Window(event))
+	findTrip(&r, down(0), plan.Window(event))
+	if d := r.Deepest; d.Seconds != 3 || d.Percent != 50 || r.Stop.Seconds != 3 {
+		t.Errorf("it has %+v and %+v", d, r.Stop)
+	}
+}
+
 func TestOnlyAnRMSThatIsFastEnoughShowsThatThereWasNoDip(t *testing.T) {
 	steady := func(float64) float64 { return 690 }
 	for want, phase := range map[string]signal{

@@ -90,6 +90,17 @@ func (s signal) without(isBad func(float64) bool) signal {
 	return s
 }
 
+// bridged has a low value stand across a short gap to the next low one, as it does between the samples of a sensor that is so slow.
+func (s signal) bridged(longest sample.Time, isLow func(float64) bool) signal {
+	s.stretches = slices.Clone(s.stretches)
+	for i := 1; i < len(s.stretches); i++ {
+		if last, next := &s.stretches[i-1], s.stretches[i]; next.from-last.to < longest && isLow(last.value) && isLow(next.value) {
+			last.to = next.from
+		}
+	}
+	return s
+}
+
 func (t *track) signal() (s signal, bad sample.Spans) {
 	s.unit, s.idle = t.kind.Unit, idlePower(t.kind)
 	if s.stretches, bad = t.stretches(); !t.kind.OnChange && len(s.stretches) > 0 {
