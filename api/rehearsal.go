@@ -19,6 +19,8 @@ type TryRequest struct {
 type Tried struct {
 	Farm   int          `json:"farm"`
 	Places []TriedPlace `json:"places"`
+	// Records says that the rule records. What is counted as its alerts is then its recordings, whose severity is "recorded".
+	Records bool `json:"records,omitempty"`
 	// Trends says that it was tried on those, and Caveats what they can't show of it.
 	Trends  bool     `json:"trends,omitempty"`
 	Caveats []string `json:"caveats,omitempty"`

@@ -97,6 +97,8 @@ type Rule struct {
 	Text    string `json:"text"`
 	Trial   bool   `json:"trial,omitempty"`
 	Catalog int    `json:"catalog"` // The catalogue version that it was checked against.
+	// Records says that it is a "record if", which raises no alert. On trial, it counts the times that its test is met.
+	Records bool `json:"records,omitempty"`
 	// Test is the short-lived rule of a test alert.
 	Test bool `json:"test,omitempty"`
 	// Unchanged answers a request to add or change a rule that was so already.

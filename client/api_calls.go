@@ -112,7 +112,7 @@ func (a *API) TryRule(ctx context.Context, req api.TryRequest) (all api.Tried, e
 		if err != nil {
 			return all, err
 		}
-		all.Farm, all.Places, next = some.Farm, append(all.Places, some.Places...), some.Next
+		all.Farm, all.Records, all.Places, next = some.Farm, some.Records, append(all.Places, some.Places...), some.Next
 		if all.Trends, all.Caveats = some.Trends, some.Caveats; some.Trends {
 			all.Farm = req.Farm
 		}

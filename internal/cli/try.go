@@ -52,6 +52,9 @@ func verdictOf(tried *api.Tried) string {
 		past = map[bool]string{true: "every farm", false: past}[tried.Farm == 0] + "'s trends"
 	}
 	raised := fmt.Sprintf("On %s it would have raised %s.", past, api.Count(alerts, "alert"))
+	if tried.Records {
+		raised = fmt.Sprintf("On %s it would have saved %s.", past, api.Count(alerts, "recording"))
+	}
 	switch {
 	case len(tried.Places) == 0:
 		return fmt.Sprintf("It could not be tried on %s.", past)
@@ -88,7 +91,8 @@ func (s *Session) tried(tried *api.Tried) {
 			return
 		}
 	}
-	columns(s, tried.Places, "It watches none of that farm's turbines.", "WHERE|TRIED ON|INPUT|ALERTS|THE FIRST", func(p *api.TriedPlace) []any {
+	counted := map[bool]string{false: "ALERTS", true: "RECORDINGS"}[tried.Records]
+	columns(s, tried.Places, "It watches none of that farm's turbines.", "WHERE|TRIED ON|INPUT|"+counted+"|THE FIRST", func(p *api.TriedPlace) []any {
 		where, first := "the farm", ""
 		if p.Turbine != 0 {
 			where = api.Turbines(s.forNames(), cmp.Or(p.Farm, tried.Farm), p.Turbine)

@@ -52,13 +52,13 @@ type Follower struct {
 	Options
 	// failedAt has when each course could last not be read.
 	failedAt map[records.AlertID]sample.Time
-	// unmet has the pause of each recorder whose test was not met at its last repeat.
-	unmet map[recorder]sample.Span
+	// unmet has the hidden alerts whose test was not met when their turn came.
+	unmet map[records.AlertID]scan
 }
 
 // New returns one that does nothing until it is run.
 func New(opts Options) *Follower {
-	return &Follower{Options: opts, failedAt: map[records.AlertID]sample.Time{}, unmet: map[recorder]sample.Span{}}
+	return &Follower{Options: opts, failedAt: map[records.AlertID]sample.Time{}, unmet: map[records.AlertID]scan{}}
 }
 
 // Run works until ctx ends. Whatever fails is tried again in a later round.

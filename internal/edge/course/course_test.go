@@ -6,6 +6,7 @@ import (
 	"github.com/windsnap/windsnap/internal/catalog"
 	"github.com/windsnap/windsnap/internal/edge/edgetest"
 	"github.com/windsnap/windsnap/internal/edge/state"
+	"github.com/windsnap/windsnap/internal/rule/lang"
 	"github.com/windsnap/windsnap/internal/rule/plan"
 	"github.com/windsnap/windsnap/internal/sample"
 	"github.com/windsnap/windsnap/internal/snapshot/records"
@@ -36,6 +37,21 @@ func TestAnAlertIsFollowedOnlyOnceItIsKnownToOutlastItsWindow(t *testing.T) {
 		apply(100*second, progress(through))
 		if got := unopened(farm, t0+100*second); len(got) != want {
 			t.Errorf("judged through %v s, %d alerts need a course", through.Seconds(), len(got))
+		}
+	}
+}
+
+func TestAFaultThatOutlastsItsOnlyWithinIsGivenNoEnd(t *testing.T) {
+	cond := lang.Check("read rotor speed | only within 50s after power below 100 | critical if above 17", catalog.Reference(1, 1), nil).Plan.Condition
+	for back, want := range map[sample.Time]bool{40 * second: true, 46 * second: false, 60 * second: false} {
+		curve := records.Curve{Span: sample.Span{To: 50 * second}, Step: second}
+		for at := second; at <= curve.Span.To; at += second {
+			value := map[bool]float64{true: 20, false: 12}[at < back]
+			curve.Points, curve.Latest = append(curve.Points, records.Point{At: at, Low: value, High: value}), records.TestedValue{Time: at, Value: value}
+		}
+		alert := &state.Alert{Alert: records.Alert{Severity: plan.Critical, Time: second, Cleared: curve.Span.To}, Course: &records.Course{Curve: curve}}
+		if got := cameBack(alert, &cond, alert.Cleared-cond.Clear.For); got != want {
+			t.Errorf("with the value back at %v s, it has an end at 40 s: %v", back.Seconds(), got)
 		}
 	}
 }

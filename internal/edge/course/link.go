@@ -17,7 +17,7 @@ import (
 
 const (
 	// Moments within together of the first share a snapshot. One that moves by no more keeps the snapshot that it has.
-	together = 10 * sample.Second
+	together = plan.Together
 	// longestWait is how long an onset waits for those that it may be merged with.
 	longestWait = sample.Minute
 )
@@ -62,11 +62,39 @@ func wishesOf(farm *state.State, now sample.Time) (wishes []wish) {
 		if onset != 0 && onset <= window.From {
 			add(records.OfOnset, onset, !isRead)
 		}
-		if end := alert.Cleared - cond.Clear.For; alert.Cleared != 0 && alert.ClearedBy == "" && end > window.To {
+		if end := alert.Cleared - cond.Clear.For; alert.Cleared != 0 && alert.ClearedBy == "" && end > window.To && cameBack(alert, &cond.Condition, end) {
 			add(records.OfEnd, end, !isRead || now < plan.Window(end).To+settled)
 		}
 	}
 	return wishes
+}
+
+// cameBack reports whether an alert that has cleared did so for its value, which was back from some time.
+// Under "only within" it also ends when that time is over, so its curve must show it.
+func cameBack(alert *state.Alert, cond *plan.Condition, from sample.Time) bool {
+	if !slices.ContainsFunc(cond.While, func(g plan.Gate) bool { return g.Within > 0 }) {
+		return true
+	}
+	if !hasEnd(alert) {
+		return false
+	}
+	curve := &alert.Course.Curve
+	isAtFault := func(value float64) bool {
+		return slices.ContainsFunc(cond.Tests, func(t plan.Test) bool {
+			switch t.Check {
+			case plan.Above, plan.Below, plan.Outside:
+				return cond.Excess(t.Severity, value) > 0
+			case plan.Between:
+				return t.Low <= value && value <= t.High
+			case plan.Is:
+				return t.Match.Passes(cmp.Or(alert.Key.Kind, cond.Read[0].Kind), value)
+			}
+			return t.Severity == alert.Severity // No value shows that.
+		})
+	}
+	return !isAtFault(curve.Latest.Value) && !slices.ContainsFunc(curve.Points, func(p records.Point) bool {
+		return p.At > from+curve.Step && (isAtFault(p.Low) || isAtFault(p.High))
+	})
 }
 
 // merge returns the wishes of each snapshot that can be asked for now.

@@ -25,29 +25,30 @@ type moment struct {
 	state.Dated
 	alert *state.Alert
 	watch int
+	// until is, for a repeat, the last moment that would do as well.
+	until sample.Time
 }
 
-// isRepeat reports whether it is later than its alert. The ledger doesn't know whether the test was met then.
-func (m *moment) isRepeat() bool { return m.Time != m.alert.Time }
+func recorderOf(alert *state.Alert) recorder { return recorder{alert.Rule, alert.Key.Place()} }
 
 // dueRecords returns the recordings of alerts' own times that can be asked for.
 func dueRecords(farm *state.State, now sample.Time) (due []state.Record) {
-	for _, moments := range dueMoments(farm, now, func(m *moment) bool { return !m.isRepeat() }) {
+	for _, moments := range dueMoments(farm, now, func(t *turns, m *moment) bool { return isOwnTimeDue(t, m.alert, now) }) {
 		due = append(due, recordOf(farm, moments, now))
 	}
 	return due
 }
 
-// dueMoments returns those of the next recording of each rule and place, among the wanted ones, if its window is over.
-func dueMoments(farm *state.State, now sample.Time, isWanted func(*moment) bool) (due [][]moment) {
-	moments := map[recorder][]moment{}
+// dueMoments returns those of the next recording of each rule and place, if its window is over. isDue is given each alert's own time, and may change that.
+func dueMoments(farm *state.State, now sample.Time, isDue func(*turns, *moment) bool) (due [][]moment) {
+	moments, turns := map[recorder][]moment{}, &turns{farm: farm}
 	for id, alert := range farm.Alerts {
-		if !alert.Trial {
+		if !alert.Trial || farm.Lines[alert.Slot.Line] == nil || alert.Stands() != records.Confirmed {
 			continue
 		}
-		if m, ok := momentOf(farm, id, alert, now); ok && isWanted(&m) {
-			by := recorder{alert.Rule, alert.Key.Place()}
-			moments[by] = append(moments[by], m)
+		rule, m := farm.Rules[alert.Watch], moment{Dated: state.Dated{Time: alert.Time, ID: id}, alert: alert, watch: alert.Watch}
+		if rule.Plan.Records != nil && !rule.Trial && isDue(turns, &m) {
+			moments[recorderOf(alert)] = append(moments[recorderOf(alert)], m)
 		}
 	}
 	for _, by := range slices.SortedFunc(maps.Keys(moments), func(a, b recorder) int {
@@ -65,23 +66,15 @@ func dueMoments(farm *state.State, now sample.Time, isWanted func(*moment) bool)
 	return due
 }
 
-// momentOf returns an alert's own time or, if that was too soon after the last recording, a time since then at which it was still active.
-func momentOf(farm *state.State, id records.AlertID, alert *state.Alert, now sample.Time) (m moment, ok bool) {
-	rule, line := farm.Rules[alert.Watch], farm.Lines[alert.Slot.Line]
-	if rule.Plan.Records == nil || rule.Trial || line == nil || alert.Stands() != records.Confirmed {
-		return m, false
+// isOwnTimeDue reports whether an alert's own time is to be recorded. One from before the last recording must be news,
+// since the farm may have forgotten why it passed over an old one.
+func isOwnTimeDue(t *turns, alert *state.Alert, now sample.Time) bool {
+	every, by := t.farm.Rules[alert.Watch].Plan.Records.Every, recorderOf(alert)
+	if alert.Recorded || every == 0 {
+		return !alert.Recorded
 	}
-	m = moment{state.Dated{Time: alert.Time, ID: id}, alert, alert.Watch}
-	every := rule.Plan.Records.Every
-	if every == 0 {
-		return m, !alert.Recorded
-	}
-	next := farm.NextRecording(alert.Rule, alert.Key.Place(), every)
-	if alert.Time >= next {
-		return m, line.Span.To > now-lookWithin
-	}
-	m.Time, m.watch = now-plan.After-settled, line.Latest()
-	return m, alert.Cleared == 0 && !alert.Unchecked && m.Time >= next
+	isNext := alert.Time >= t.farm.NextRecording(by.rule, by.place, every) && t.farm.Lines[alert.Slot.Line].Span.To > now-lookWithin
+	return (isNext || alert.Raised > now-lookWithin) && !t.next(by, every, sample.Span{From: alert.Time - 1, To: alert.Time}).Empty()
 }
 
 // recordOf asks for one snapshot that has the streams of each moment's alert, around the first.
@@ -97,6 +90,11 @@ func recordOf(farm *state.State, moments []moment, now sample.Time) state.Record
 	asked.Number ^= uint64(rule.ID) // Two rules may ask for the same.
 	asked.MoreOf, asked.Rule, asked.Note = "", rule.ID, cmp.Or(rule.Plan.Message, rule.Name)
 	record := state.Record{Request: asked.Alert(farm.Farm, l.Request.Key.Turbine, now, first.Time), Place: first.alert.Key.Place(), Every: rule.Plan.Records.Every}
+	record.Request.Key.Feeder = record.Place.Feeder
+	// The ledger counts only from the last recording, and from one that was left out to the next day. With no Every, it takes one for each alert.
+	if first.Time < farm.NextRecording(rule.ID, record.Place, record.Every) {
+		record.Every = 0
+	}
 	for _, m := range moments {
 		record.For = append(record.For, m.ID)
 	}

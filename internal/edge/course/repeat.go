@@ -9,37 +9,51 @@ import (
 	"github.com/windsnap/windsnap/internal/rule/plan"
 	"github.com/windsnap/windsnap/internal/rule/stage"
 	"github.com/windsnap/windsnap/internal/sample"
+	"github.com/windsnap/windsnap/internal/snapshot/records"
 )
 
-// repeat is a further recording for "at most every", of alerts that are still active. Those are also active
-// through a silence, and until their clear, so the log must show that the test was met.
+// longestScan is how much of a turn is read at once.
+const longestScan = 5 * sample.Minute
+
+// repeat is a further recording for "at most every", of alerts that were still active when its turn came. Those are also active
+// through a silence, and until their clear, so the log must show when the test was met.
 type repeat struct {
 	job
-	record state.Record
+	moments []moment
+	turn    sample.Span
 }
+
+// scan is how far an alert's test is known not to have been met, and when to read on.
+type scan struct{ through, again sample.Time }
 
 // repeatDue asks for those of this edge's tasks.
 func (f *Follower) repeatDue(ctx context.Context) {
 	var repeats []repeat
 	now := sample.Now()
-	maps.DeleteFunc(f.unmet, func(_ recorder, wait sample.Span) bool { return !wait.Has(now) })
+	maps.DeleteFunc(f.unmet, func(_ records.AlertID, s scan) bool { return s.through > now || s.again < now-lookWithin })
 	f.Read(func(farm *state.State) {
-		isOwn := func(m *moment) bool {
-			task := farm.TaskAt(m.alert, now)
-			_, waits := f.unmet[recorder{m.alert.Rule, m.alert.Key.Place()}]
-			return m.isRepeat() && !waits && task != nil && task.Owner == f.Self
+		isDue := func(t *turns, m *moment) bool {
+			task, scanned := farm.TaskAt(m.alert, now), f.unmet[m.ID]
+			return now >= scanned.again && task != nil && task.Owner == f.Self && m.moveToRepeat(t, scanned.through, now)
 		}
-		for _, moments := range dueMoments(farm, now, isOwn) {
-			repeats = append(repeats, repeatOf(farm, moments, now))
+		for _, moments := range dueMoments(farm, now, isDue) {
+			repeats = append(repeats, repeatOf(farm, moments))
 		}
 	})
 	var met []state.Record
 	for i := range repeats {
-		if r := &repeats[i]; f.wasMet(ctx, r) {
-			met = append(met, r.record)
-		} else {
-			f.unmet[recorder{r.record.Request.ByHand.Rule, r.record.Place}] = sample.Span{From: now, To: now + max(soonest, r.cond.LookBack()/4)}
+		r := &repeats[i]
+		at, isMet := f.firstMet(ctx, r)
+		for i := range r.moments {
+			if r.moments[i].Time = at; !isMet {
+				f.unmet[r.moments[i].ID] = scan{at, now + max(soonest, r.cond.LookBack()/4)}
+			}
 		}
+		f.Read(func(farm *state.State) {
+			if isMet && farm.Rules[r.moments[0].watch] != nil {
+				met = append(met, recordOf(farm, r.moments, now))
+			}
+		})
 	}
 	for some := range slices.Chunk(met, recordsACommand) {
 		if f.commit(ctx, state.Follow{Records: some}) != nil {
@@ -48,30 +62,59 @@ func (f *Follower) repeatDue(ctx context.Context) {
 	}
 }
 
+// moveToRepeat puts an alert's next turn after some time in place of its own time, and reports whether it has had one.
+// It looks no further back than lookWithin, and as much as the alert was late.
+func (m *moment) moveToRepeat(t *turns, after, now sample.Time) bool {
+	alert, by := m.alert, recorderOf(m.alert)
+	m.watch = t.farm.Lines[alert.Slot.Line].Latest()
+	p := &t.farm.Rules[m.watch].Plan
+	if p.Records == nil || p.Records.Every == 0 {
+		return false
+	}
+	active := sample.Span{From: max(alert.Time, after, now-lookWithin-(alert.Raised-alert.Time)), To: now - plan.After - settled}
+	if alert.Recorded {
+		active.From = max(active.From, t.farm.NextRecording(by.rule, by.place, p.Records.Every)-1)
+	}
+	if alert.Cleared != 0 {
+		active.To = min(active.To, alert.Cleared-p.Clear.For)
+	}
+	if active.Empty() || isOwnTimeDue(t, alert, now) {
+		return false
+	}
+	turn := t.next(by, p.Records.Every, active)
+	m.Time, m.until = turn.From+1, min(turn.To, turn.From+longestScan)
+	return !turn.Empty()
+}
+
 // repeatOf shortens the test's "for" to what the recording shows of it, since the log may not have all of a long one.
-func repeatOf(farm *state.State, moments []moment, now sample.Time) repeat {
+func repeatOf(farm *state.State, moments []moment) repeat {
 	rule, cat := farm.RuleOf(moments[0].watch)
 	cond, test := rule.Plan.Condition, rule.Plan.Tests[0]
 	test.For, test.Within = min(test.For, plan.Before), min(test.Within, plan.Before)
 	cond.Tests, cond.Clear.For = []plan.Test{test}, min(cond.Clear.For, plan.Before)
-	r := repeat{job{cond: &cond, cat: cat, farm: farm.Farm, seen: farm.LateAt}, recordOf(farm, moments, now)}
+	r := repeat{job{cond: &cond, cat: cat, farm: farm.Farm, seen: farm.LateAt}, moments, sample.Span{From: moments[0].Time - 1, To: moments[0].until}}
 	for _, m := range moments {
 		r.drafts = append(r.drafts, newDraft(m.ID, m.alert, state.Following{}, &cond))
 	}
 	return r
 }
 
-// wasMet reports whether some alert's test was, at the moment of a repeat. A silence's alert shows that by itself.
-func (f *Follower) wasMet(ctx context.Context, r *repeat) (wasMet bool) {
+// firstMet returns the first second of a turn at which some alert's test was met, or else how far it has read. A silence's alert shows that by itself.
+func (f *Follower) firstMet(ctx context.Context, r *repeat) (at sample.Time, isMet bool) {
+	at = r.turn.From + 1
 	if r.drafts[0].isSilence() {
-		return true
+		return at, true
 	}
-	at := r.record.Request.Time
-	f.play(ctx, &r.job, r.drafts, sample.Span{From: at - r.cond.WarmUp(), To: at}, func(plan.Key, int, sample.Time, float64) {}, func(trace *stage.Trace, fed sample.Time) {
-		if fed == at {
+	done := f.play(ctx, &r.job, r.drafts, sample.Span{From: at - r.cond.WarmUp(), To: r.turn.To}, func(plan.Key, int, sample.Time, float64) {}, func(trace *stage.Trace, fed sample.Time) {
+		for !isMet && at <= fed {
 			trace.Advance(at)
-			wasMet = slices.ContainsFunc(r.drafts, func(d *draft) bool { return trace.Meets(d.alert.Key) })
+			if isMet = slices.ContainsFunc(r.drafts, func(d *draft) bool { return trace.Meets(d.alert.Key) }); !isMet {
+				at += sample.Second
+			}
 		}
 	})
-	return wasMet
+	if !isMet {
+		return max(done, r.turn.From), false
+	}
+	return at, true
 }

@@ -133,6 +133,8 @@ type player struct {
 	sensors map[input]*presence
 	// open has the keys whose episodes began before the span, and had not ended by its start.
 	open map[plan.Key]bool
+	// recorder is set for a rule that records.
+	recorder *stage.Recorder
 }
 
 func (r *rehearsal) play(ctx context.Context, partitions []stage.Partition, span sample.Span) (records.RehearsedPlace, error) {
@@ -145,6 +147,9 @@ func (r *rehearsal) play(ctx context.Context, partitions []stage.Partition, span
 		task.InForceAt(r.began())
 		task.HearApart()
 		tasks = append(tasks, task)
+	}
+	if r.Records != nil {
+		p.recorder = stage.NewRecorder(r.Records, tasks, done, span.From)
 	}
 	for done < p.place.Span.To {
 		part := sample.Span{From: done, To: min(done+stride, p.place.Span.To)}
@@ -202,19 +207,26 @@ func (p *player) feed(task *stage.Task, g sample.Group, stretch *series.Stretch)
 }
 
 func (p *player) advance(tasks []*stage.Task, to sample.Time) {
-	var raised []records.WouldRaise
+	var events []stage.Event
+	if p.recorder != nil {
+		events = p.recorder.Advance(to)
+	}
 	for _, task := range tasks {
-		for _, e := range task.Advance(to, nil) {
-			switch early := e.Time <= p.place.Span.From; {
-			case early && e.Type == stage.Raised:
-				p.open[e.Key] = true
-			case early && e.Type == stage.Cleared:
-				delete(p.open, e.Key)
-			case e.Type == stage.Raised && p.place.Span.Has(e.Time):
-				raised = append(raised, records.WouldRaise{Key: e.Key, Severity: e.Severity, Time: e.Time, Value: e.Value})
-			}
+		if p.recorder == nil {
+			events = task.Advance(to, events)
 		}
 		p.place.Tested = p.place.Tested || task.Tested()
+	}
+	var raised []records.WouldRaise
+	for _, e := range events {
+		switch early := e.Time <= p.place.Span.From; {
+		case early && e.Type == stage.Raised:
+			p.open[e.Key] = true
+		case early && e.Type == stage.Cleared:
+			delete(p.open, e.Key)
+		case e.Type == stage.Raised && p.place.Span.Has(e.Time):
+			raised = append(raised, records.WouldRaise{Key: e.Key, Severity: e.Severity, Time: e.Time, Value: e.Value})
+		}
 	}
 	slices.SortStableFunc(raised, func(a, b records.WouldRaise) int { return cmp.Compare(a.Time, b.Time) })
 	p.place.Alerts += len(raised)

@@ -175,6 +175,14 @@ func verdictLists() (lists []Term) {
 	return lists
 }
 
+// listedRule returns the rule under which a query's answers are listed, or zero. A rule's recordings are listed under none.
+func listedRule(q *listing.Query) int {
+	if q.ByHand {
+		return 0
+	}
+	return q.Rule
+}
+
 func listsFor(q *listing.Query) []Term {
 	var out []Term
 	add := func(wanted bool, t Term) {
@@ -192,8 +200,8 @@ func listsFor(q *listing.Query) []Term {
 	add(q.Standing == records.Provisional, provisional)
 	add(q.Standing == records.Withdrawn, withdrawn)
 	add(q.Turbine != 0, ofTurbine(q.Turbine))
-	add(q.Rule != 0, ofRuleOn(q.Farm, q.Rule))
-	add(q.Farm != 0 && q.Rule == 0, OfFarm(q.Farm))
+	add(listedRule(q) != 0, ofRuleOn(q.Farm, q.Rule))
+	add(q.Farm != 0 && listedRule(q) == 0, OfFarm(q.Farm))
 	add(q.Severity == plan.Alert, severe)
 	add(q.Severity == plan.Critical, critical)
 	add(is(q.Acked, true), acked)

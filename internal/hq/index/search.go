@@ -198,7 +198,7 @@ func (s *search) sift(candidates []entry, v *sieve, anew bool) ([]entry, error) 
 func (s *search) passes(f facts) bool {
 	q := s.query
 	return (q.Farm == 0 || q.Farm == f[farmFact]) && (q.Turbine == 0 || q.Turbine == f[turbineFact]) &&
-		(q.Rule == 0 || q.Rule == f[ruleFact]) && f[severityFact] >= int(q.Severity)
+		(listedRule(q) == 0 || q.Rule == f[ruleFact]) && f[severityFact] >= int(q.Severity)
 }
 
 // Each visits the rows of a list up to a time, oldest first, a page at a time. No

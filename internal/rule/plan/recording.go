@@ -13,6 +13,9 @@ type Recording struct {
 	Every sample.Time `cbor:",omitempty"`
 }
 
+// Together is how long after a linked snapshot's first moment others share it.
+const Together = 10 * sample.Second
+
 // Place returns the turbine, feeder or farm that a key is of.
 func (k Key) Place() Key { return Key{Feeder: k.Feeder, Turbine: k.Turbine} }
 

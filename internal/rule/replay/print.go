@@ -8,6 +8,7 @@ import (
 	"strings"
 	"time"
 
+	"github.com/windsnap/windsnap/api"
 	"github.com/windsnap/windsnap/internal/rule/lang"
 	"github.com/windsnap/windsnap/internal/rule/plan"
 	"github.com/windsnap/windsnap/internal/rule/stage"
@@ -37,10 +38,11 @@ type eventRecord struct {
 }
 
 type summaryRecord struct {
-	Alerts   int            `json:"alerts"`
-	Samples  int64          `json:"samples"`
-	Seconds  float64        `json:"seconds"`
-	Untested map[int]string `json:"untested,omitempty"` // By rule, from 1.
+	Alerts     int            `json:"alerts"`
+	Recordings int            `json:"recordings,omitempty"`
+	Samples    int64          `json:"samples"`
+	Seconds    float64        `json:"seconds"`
+	Untested   map[int]string `json:"untested,omitempty"` // By rule, from 1.
 }
 
 // Event writes one event.
@@ -68,6 +70,9 @@ func (p *Printer) Event(e *Event) error {
 		what, says = "paused", `is no longer checked: its "only while" is false, or part of its group has no value`
 	case stage.Checked:
 		what, says = "resumed", "is checked again"
+	}
+	if rule.Records != nil {
+		what, says, r.Event, r.Severity = "recorded", "meets the test", "recorded", ""
 	}
 	if p.JSON {
 		return json.NewEncoder(p.Out).Encode(r)
@@ -110,7 +115,7 @@ func (p *Printer) about(key plan.Key) string {
 
 // Summary writes the last lines.
 func (p *Printer) Summary(s Summary) error {
-	r := summaryRecord{s.Alerts, s.Samples, s.Span.Len().Seconds(), map[int]string{}}
+	r := summaryRecord{s.Alerts, s.Recordings, s.Samples, s.Span.Len().Seconds(), map[int]string{}}
 	text := ""
 	for rule := range p.Rules {
 		if why := s.Untested[rule]; why != "" {
@@ -124,6 +129,9 @@ func (p *Printer) Summary(s Summary) error {
 	alerts := fmt.Sprint(s.Alerts, " alerts")
 	if s.Alerts == 1 {
 		alerts = "1 alert"
+	}
+	if s.Recordings > 0 {
+		alerts += " and " + api.Count(s.Recordings, "recording")
 	}
 	_, err := fmt.Fprintf(p.Out, "%s%s in %s (%d samples).\n", text, alerts, spell(s.Span.Len()), s.Samples)
 	return err

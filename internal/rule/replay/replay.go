@@ -67,6 +67,8 @@ type Summary struct {
 	Span    sample.Span
 	Samples int64 // Of the sensors that the rules read.
 	Alerts  int
+	// Recordings is what the rules that record would have saved. Their events are a Raised for each.
+	Recordings int
 	// Untested says why, for each rule whose tests never saw a value. It is set at the end.
 	Untested map[int]string
 }
@@ -74,6 +76,9 @@ type Summary struct {
 type task struct {
 	*stage.Task
 	rule int
+	// recorder runs all the tasks of a rule that records. The first of those has it.
+	recorder *stage.Recorder
+	records  bool
 }
 
 // Play runs plans, which must suit the source's catalogue, over all of the source.
@@ -96,13 +101,17 @@ func Play(ctx context.Context, source Source, plans []*plan.Plan, found func([]E
 	var tasks []task
 	readers := map[sample.Group][]*stage.Task{}
 	for rule, p := range plans {
+		var own []*stage.Task
 		for _, part := range stage.Partitions(&p.Condition, d.Catalog, d.Farm) {
 			t := stage.New(&p.Condition, d.Catalog, d.Farm, part, d.Start-1)
 			t.KeepNothing()
-			tasks = append(tasks, task{t, rule})
+			tasks, own = append(tasks, task{Task: t, rule: rule, records: p.Records != nil}), append(own, t)
 			for _, g := range t.Inputs() {
 				readers[g] = append(readers[g], t)
 			}
+		}
+		if p.Records != nil && own != nil {
+			tasks[len(tasks)-len(own)].recorder = stage.NewRecorder(p.Records, own, d.Start-1, d.Start-1)
 		}
 	}
 	source.Select(slices.AppendSeq(slices.Collect(maps.Keys(readers)), maps.Keys(slow.groups)))
@@ -156,10 +165,17 @@ func Play(ctx context.Context, source Source, plans []*plan.Plan, found func([]E
 func advance(tasks []task, to sample.Time, source Source, sum *Summary) []Event {
 	var out []Event
 	for _, t := range tasks {
-		for _, e := range t.Advance(to, nil) {
+		var events []stage.Event
+		if t.recorder != nil {
+			events = t.recorder.Advance(to)
+			sum.Recordings += len(events)
+		} else if !t.records {
+			events = t.Advance(to, nil)
+		}
+		for _, e := range events {
 			row, line := source.Locate(e.Time)
 			out = append(out, Event{e, t.rule, row, line})
-			if e.Type == stage.Raised {
+			if e.Type == stage.Raised && !t.records {
 				sum.Alerts++
 			}
 		}

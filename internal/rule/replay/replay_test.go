@@ -124,6 +124,20 @@ func (e *endless) Read(p []byte) (int, error) {
 	return e.Buffer.Read(p)
 }
 
+func TestARuleThatRecordsIsReplayedAsAFarmRunsIt(t *testing.T) {
+	hot := func(i int) bool { return i >= 10 && i < 13 || i >= 40 && i < 43 || i >= 65 && i < 140 }
+	samples := rows("t,temp", 300, func(i int) string { return fmt.Sprintf("%d,%d", i, map[bool]int{true: 90, false: 20}[hot(i)]) })
+	var out strings.Builder
+	if err := newJob("read temp | record if above 70 | at most every 1 min", strings.NewReader(samples), &out, io.Discard).Run(t.Context()); err != nil {
+		t.Fatal(err)
+	}
+	for _, want := range []string{"recorded  10 s", "recorded  70 s", "recorded  130 s", "0 alerts and 3 recordings"} {
+		if !strings.Contains(out.String(), want) {
+			t.Errorf("%q is not in:\n%s", want, &out)
+		}
+	}
+}
+
 func TestMemoryDoesNotGrowWithLength(t *testing.T) {
 	heap := map[int]int64{}
 	file := &endless{each: func(row int) bool {

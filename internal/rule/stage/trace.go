@@ -79,11 +79,13 @@ func (r *Trace) Onset(key plan.Key, severity plan.Severity) sample.Time {
 
 // Meets reports whether some member of a key meets a test, at the time that Advance has reached.
 // A change and a count are of instants, so for those it is enough that a value is being tested.
-func (r *Trace) Meets(key plan.Key) bool {
-	d := r.task.detector
+func (r *Trace) Meets(key plan.Key) bool { return r.task.meets(key) }
+
+func (t *Task) meets(key plan.Key) bool {
+	d := t.detector
 	index, ok := d.index[key]
 	return ok && slices.ContainsFunc(d.members[index], func(column int) bool {
-		v := d.current(column, r.task.now)
+		v := d.current(column, t.now)
 		for i := range d.cond.Tests {
 			if test := &d.cond.Tests[i]; v&(1<<i) != 0 || v != 0 && (test.Times > 0 || test.Check == plan.Changes) {
 				return true

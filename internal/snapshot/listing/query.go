@@ -85,7 +85,7 @@ func (q *Query) Match(a *Alert) bool {
 		return false
 	}
 	return rightSort && (q.Farm == 0 || q.Farm == a.Farm) && (q.Turbine == 0 || q.Turbine == a.Key.Turbine) &&
-		(q.Rule == 0 || q.Rule == a.Rule) && (q.Snapshot == "" || q.Snapshot == a.Snapshot) &&
+		(q.Rule == 0 || q.Rule == a.Rule || a.ByHand != nil && q.Rule == a.ByHand.Rule) && (q.Snapshot == "" || q.Snapshot == a.Snapshot) &&
 		a.Severity >= q.Severity && (q.Since == 0 || a.Time >= q.Since) && (q.Until == 0 || a.Time <= q.Until) &&
 		(q.State == "" || q.State == a.ShownState()) && (q.Standing == "" || q.Standing == a.Stands()) &&
 		is(q.Active, a.Cleared == 0) && is(q.Acked, a.Ack != nil) && is(q.Shelved, a.Shelved) && is(q.Linked, a.IsLinked()) && (!q.NoVerdict || a.Review.Verdict == "") &&

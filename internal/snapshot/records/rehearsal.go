@@ -12,6 +12,8 @@ type Rehearsal struct {
 	Span      sample.Span
 	// From is the lowest turbine to try. A rule across turbines has them all.
 	From int
+	// Records is set for a rule that records. Its recordings are then counted in place of alerts.
+	Records *plan.Recording `cbor:",omitempty"`
 }
 
 // Rehearsed is what a Rehearsal found on as many turbines as one answer allows.

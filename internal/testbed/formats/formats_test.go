@@ -15,11 +15,12 @@ var release = flag.String("release", "", "keep today's formats as those of this 
 // heldBack has the start of each line that is new since the last release. With it goes the test which shows that an edge
 // neither writes nor sends it before its upgrade is final, or why going back loses nothing by it. A release empties this.
 var heldBack = map[string]string{
-	"edge/ingest/mqtt.parkedBirth.7 ": "0.6.0 passes over the key, and reads such a birth as it always has",
-	"edge/ingest/direct.NoReader = ":  "it is the text in an outage's key, which 0.6.0 keeps and passes over, and then gives that gap the reason that it always has",
-	"edge/ingest/mqtt.definitions ":   "it is a note under a key of its own, which 0.6.0 neither reads nor needs",
-	"edge/ingest/mqtt.listed.":        "it is a note under a key of its own, which 0.6.0 neither reads nor needs: TestARosterCountsOnlyIfItIsOfTheSummarysBirth",
-	"edge/mesh.Knows = ":              "it is not stored, and an edge that lacks it answers with mesh.ErrUnknownCall: TestACallThatAnEdgeLacksSaysSo",
+	"snapshot/records.Rehearsal.Records ": "it is not stored, and 0.6.0 passes over the key, and counts each time that the test is met",
+	"edge/ingest/mqtt.parkedBirth.7 ":     "0.6.0 passes over the key, and reads such a birth as it always has",
+	"edge/ingest/direct.NoReader = ":      "it is the text in an outage's key, which 0.6.0 keeps and passes over, and then gives that gap the reason that it always has",
+	"edge/ingest/mqtt.definitions ":       "it is a note under a key of its own, which 0.6.0 neither reads nor needs",
+	"edge/ingest/mqtt.listed.":            "it is a note under a key of its own, which 0.6.0 neither reads nor needs: TestARosterCountsOnlyIfItIsOfTheSummarysBirth",
+	"edge/mesh.Knows = ":                  "it is not stored, and an edge that lacks it answers with mesh.ErrUnknownCall: TestACallThatAnEdgeLacksSaysSo",
 }
 
 const released = "testdata/released.txt"

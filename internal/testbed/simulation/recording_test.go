@@ -1,6 +1,7 @@
 package simulation
 
 import (
+	"fmt"
 	"slices"
 	"strings"
 	"testing"
@@ -136,4 +137,80 @@ func TestNoMinuteIsRecordedInWhichTheTestIsNotMet(t *testing.T) {
 			r.Errorf("the healthy turbine has %v", recorded[3])
 		}
 	})
+}
+
+// recordHeat plays a rule that records once a minute at most, and wants recordings of turbine 2 at about some times.
+func recordHeat(t *testing.T, s *script, during func(*run), want ...sample.Time) {
+	const text = recordsHeat + " | at most every 1 min"
+	var id int
+	play(t, s, func(r *run) {
+		r.at(0, func() { id = r.addRecording(text) })
+		r.at(220*second, func() {})
+		during(r)
+	}, func(r *run) {
+		recorded, hq := r.auditRecordings(), r.groups[0].api
+		isAt := func(got, want sample.Time) bool { return want <= got && got <= want+1100*milli }
+		if r.areApart(recorded, minute); len(recorded) != 1 || !slices.EqualFunc(recorded[2], want, isAt) {
+			r.Errorf("it has recorded %v", recorded)
+		}
+		if found := must.Get(hq.Alerts(r.ctx, client.AlertSearch{Reason: api.LinkRecorded, AlertFilter: client.AlertFilter{Rule: id}})); len(found) != len(want) {
+			r.Errorf("a search by its rule finds %d", len(found))
+		}
+		leftOut := must.Get(hq.Rule(r.ctx, id)).Coverage.Farms[0].LeftOut
+		if tried := must.Get(hq.TryRule(r.ctx, api.TryRequest{Text: text})); !tried.Records || tried.Places[1].Alerts != len(want)+leftOut {
+			r.Errorf("with %d left out, a try gives %+v", leftOut, tried)
+		}
+	})
+}
+
+func hot(at, length sample.Time) sim.Event {
+	return sim.Event{Type: sim.Step, Farm: 1, Turbine: 2, Kind: "nacelle temp", Value: 80, At: at, For: length}
+}
+
+func TestAFaultIsRecordedIfItLastsUntilItsTurn(t *testing.T) {
+	s := small()
+	s.events = append(s.events, hot(10*second, 3*second), hot(40*second, 3*second), hot(65*second, 10*second), hot(125*second, 2*second), hot(133*second, 3*second))
+	recordHeat(t, s, func(*run) {}, 10*second, 70*second, 133*second)
+}
+
+// The gateway sends what is live at once, and its backlog slowly.
+func TestABacklogsFaultIsRecordedAfterALaterOne(t *testing.T) {
+	playHandFedAt(t, 10, false, nil, func(h *handFed) {
+		h.addRecording("read wind speed | record if above 30 | at most every 1 min | snapshot only wind speed")
+		send := func(from, to sample.Time) {
+			var lines []string
+			for at := from; at < to; at += 100 * milli {
+				speed := 7
+				if slices.Contains([]sample.Time{10, 50, 85}, at/second) {
+					speed = 37
+				}
+				lines = append(lines, fmt.Sprintf(`{"time":%d,"value":%d.%04d}`, (h.origin+at)/milli, speed, at/(100*milli)))
+			}
+			h.publish("windsnap/1/wind_speed", strings.Join(lines, "\n"), false)
+		}
+		for at := second; at < 260*second; at += second {
+			if h.sleepUntil(at); at <= 5*second || at > 80*second {
+				send(at-second, at)
+			}
+			if at == 140*second {
+				send(5*second, 80*second)
+			}
+		}
+		var times []sample.Time
+		for _, saved := range must.Get(h.groups[0].api.Alerts(h.ctx, client.AlertSearch{Reason: api.LinkRecorded})) {
+			times = append(times, (sample.Time(saved.Time)-h.origin)/second)
+		}
+		if !slices.Equal(times, []sample.Time{85, 10}) {
+			h.Errorf("it has recorded %v", times)
+		}
+	})
+}
+
+func TestARaisedBudgetRecordsTheNextFault(t *testing.T) {
+	s := small()
+	s.events = append(s.events, hot(10*second, 3*second), hot(80*second, 3*second), hot(150*second, 3*second))
+	recordHeat(t, s, func(r *run) {
+		r.at(5*second, func() { must.Get(r.groups[0].api.SetBudget(r.ctx, api.Budget{})) })
+		r.at(130*second, func() { must.Get(r.groups[0].api.SetBudget(r.ctx, api.Budget{DailyMB: 200})) })
+	}, 150*second)
 }

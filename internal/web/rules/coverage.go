@@ -5,6 +5,7 @@ import (
 	"maps"
 	"math"
 	"slices"
+	"strings"
 
 	"github.com/windsnap/windsnap/api"
 	"github.com/windsnap/windsnap/internal/catalog"
@@ -178,7 +179,7 @@ func (cov *coverage) of(rule *records.Rule) *api.Coverage {
 		out.Summary += "; in the last day, the budget had no room for some of its recordings on " + api.Numbered("farm", overBudget)
 	}
 	if rule.Trial {
-		out.Summary += "; on trial, " + trialWords(out)
+		out.Summary += "; on trial, " + trialWords(out, rule.Plan.Records != nil)
 	}
 	return out
 }
@@ -190,14 +191,18 @@ func countShelved(farms []api.FarmCoverage) (count int) {
 	return count
 }
 
-func trialWords(c *api.Coverage) string {
+func trialWords(c *api.Coverage, records bool) string {
+	did, unit, what := "would have raised ", "alert", "what it would have raised"
+	if records {
+		did, unit, what = "has had its test met ", "time", "how often its test was met"
+	}
 	switch {
 	case c.Uncounted == nil:
-		return "would have raised " + api.Count(c.WouldFire, "alert")
+		return did + api.Count(c.WouldFire, unit)
 	case c.WouldFire > 0:
-		return "would have raised at least " + api.Count(c.WouldFire, "alert")
+		return did + "at least " + api.Count(c.WouldFire, unit)
 	}
-	return "and what it would have raised on " + api.Numbered("farm", c.Uncounted) + " is not known"
+	return "and " + what + " on " + api.Numbered("farm", c.Uncounted) + " is not known"
 }
 
 func (cov *coverage) unsureInputs(status *records.RuleStatus) (list []api.UnsureInput) {
@@ -326,6 +331,9 @@ func (s *Server) Probe(c *serve.Call) (any, error) {
 	probes, err := s.Backend.Probe(c.Context(), farm, rule.ID, turbine)
 	out := make([]api.Probe, len(probes))
 	for i, p := range probes {
+		if test, isTest := strings.CutPrefix(p.Step, plan.Warn.String()+" if "); isTest && rule.Plan.Records != nil {
+			p.Step = "record if " + test
+		}
 		out[i] = api.Probe{
 			Step: p.Step, Key: serve.KeyOf(p.Key), SensorName: serve.SensorName(config.Catalog, p.Key),
 			Time: api.Time(p.Time), Value: api.Float(p.Value), Note: p.Note,

@@ -48,12 +48,12 @@ func (s *Server) TryRule(c *serve.Call) (any, error) {
 	if err != nil {
 		return nil, err
 	}
-	ask := records.Rehearsal{Condition: rule.Plan.Condition, Catalog: rule.Catalog, Span: span, From: req.FromTurbine}
+	ask := records.Rehearsal{Condition: rule.Plan.Condition, Catalog: rule.Catalog, Span: span, From: req.FromTurbine, Records: rule.Plan.Records}
 	found, err := s.Backend.Rehearse(c.Context(), req.Farm, &ask)
 	if err != nil {
 		return nil, err
 	}
-	out := api.Tried{Farm: req.Farm, Places: []api.TriedPlace{}}
+	out := api.Tried{Farm: req.Farm, Records: ask.Records != nil, Places: []api.TriedPlace{}}
 	for i := range found.Places {
 		out.Places = append(out.Places, triedPlaceOf(&found.Places[i], &rule.Plan, config.Catalog))
 	}
@@ -77,8 +77,12 @@ func spanToTry(req *api.TryRequest) (sample.Span, error) {
 func triedPlaceOf(found *records.RehearsedPlace, p *plan.Plan, cat *catalog.Catalog) api.TriedPlace {
 	place := api.TriedPlace{Turbine: found.Turbine, Span: serve.SpanOf(found.Span), InputShare: found.Input, Tested: found.Tested, Alerts: found.Alerts, AlreadyActive: found.Active}
 	for _, a := range found.First {
+		severity := a.Severity.String()
+		if p.Records != nil {
+			severity = api.LinkRecorded
+		}
 		place.First = append(place.First, api.TriedAlert{
-			Key: serve.KeyOf(a.Key), SensorName: serve.SensorName(cat, a.Key), Severity: a.Severity.String(),
+			Key: serve.KeyOf(a.Key), SensorName: serve.SensorName(cat, a.Key), Severity: severity,
 			Time: api.Time(a.Time), Value: api.Float(a.Value), Unit: p.UnitAt(a.Severity),
 		})
 	}

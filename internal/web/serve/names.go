@@ -51,5 +51,5 @@ func SpanOf(s sample.Span) api.Span {
 }
 
 func RuleOf(r *records.Rule) api.Rule {
-	return api.Rule{ID: r.ID, Version: r.Version, Name: r.Name, Text: r.Text, Trial: r.Trial, Test: r.Test, Catalog: r.Catalog}
+	return api.Rule{ID: r.ID, Version: r.Version, Name: r.Name, Text: r.Text, Trial: r.Trial, Records: r.Plan.Records != nil, Test: r.Test, Catalog: r.Catalog}
 }

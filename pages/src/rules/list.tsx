@@ -27,7 +27,7 @@ function RuleRow({ rule, shelves, counts }: { rule: Rule; shelves: Shelf[]; coun
     <tr>
       <td class="what wide"><a href={`/rules/${rule.id}`}>{rule.name}</a><OneLine text={rule.text} /></td>
       <td class="nowrap">
-        {rule.trial ? <><Tag tone="busy">On trial</Tag><p class="quiet">{isPartCount && !would_fire ? "not every farm has reported" : `would have raised ${count(would_fire)}${isPartCount ? " or more" : ""}`}</p></> : "Running"}
+        {rule.trial ? <><Tag tone="busy">On trial</Tag><p class="quiet">{isPartCount && !would_fire ? "not every farm has reported" : `${rule.records ? "times met:" : "would have raised"} ${count(would_fire)}${isPartCount ? " or more" : ""}`}</p></> : "Running"}
         <p><ShelvedTag rule={rule} shelves={shelves} /></p>
         <p><Waiting farms={rule.waiting_farms} words={`Version ${rule.version} not yet on`} /></p>
       </td>

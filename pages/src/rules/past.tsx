@@ -7,7 +7,7 @@ import { useSite } from "../lib/site";
 import type { Tried, TriedPlace, TryRequest } from "../lib/types";
 import { between, capital, count, duration, number, turbinesOf, when } from "../lib/words";
 
-interface Progress { places: TriedPlace[]; done: boolean; trends?: boolean; caveats?: string[]; sensor?: string; error?: Error }
+interface Progress { places: TriedPlace[]; done: boolean; records?: boolean; trends?: boolean; caveats?: string[]; sensor?: string; error?: Error }
 
 /** A farm answers for some turbines at a time. With no farm, it asks for the trends of each. */
 function useTried(text: string, farm: number): Progress {
@@ -16,8 +16,8 @@ function useTried(text: string, farm: number): Progress {
     let wanted = true;
     const askAll = async (): Promise<void> => {
       for (let request: TryRequest | undefined = { text, farm, trends: !farm }; request && wanted; ) {
-        const { places, next, trends, caveats, sensor }: Tried = await call<Tried>("POST", "/rules/try", request);
-        setProgress((sofar) => ({ places: [...sofar.places, ...places], done: !next, trends, caveats, sensor: sensor ?? sofar.sensor }));
+        const { places, next, records, trends, caveats, sensor }: Tried = await call<Tried>("POST", "/rules/try", request);
+        setProgress((sofar) => ({ places: [...sofar.places, ...places], done: !next, records, trends, caveats, sensor: sensor ?? sofar.sensor }));
         request = next;
       }
     };
@@ -38,13 +38,13 @@ const trendsOf = ({ farm, turbine, first, after, through }: TriedPlace, sensor: 
   `/trends${query({ farm, turbine, sensor: first?.[0]?.sensor_name ?? sensor, since: after, until: through })}`;
 
 /** Gives a count only of what could be judged. */
-function verdictOf(places: TriedPlace[], past: string, alerts: string, trends?: boolean): string {
+function verdictOf(places: TriedPlace[], past: string, would: string, trends?: boolean): string {
   const untested = places.filter((place) => !place.tested).length;
   if (untested === places.length) return `It could not be tried on ${past}${untested ? ": there was too little to judge" : ""}.`;
   const share = places.reduce((sum, place) => sum + (place.tested ? place.input_share : 0), 0) / (places.length - untested);
   const possible = places.reduce((sum, place) => sum + (place.possible ?? 0), 0);
   return [
-    `On ${past} it would have raised ${alerts}.`,
+    `On ${past} it would have ${would}.`,
     untested > 0 && `It could not be tried on ${untested} of ${count(places.length, "turbine")}.`,
     trends && share < 0.99 && `It had a result for only ${Math.floor(100 * share)}% of that time.`,
     possible > 0 && `On samples, one was possible in ${count(possible, "ten-minute period")}.`,
@@ -52,24 +52,24 @@ function verdictOf(places: TriedPlace[], past: string, alerts: string, trends?: 
 }
 
 function Result({ text, farm }: { text: string; farm: number }): VNode {
-  const { places, done, error, trends, caveats, sensor } = useTried(text, farm);
+  const { places, done, error, records, trends, caveats, sensor } = useTried(text, farm);
   const past = (farm ? `farm ${farm}` : "every farm") + (trends ? "'s last 30 days" : ""), hasPossible = places.some((place) => place.possible);
   const [shown, more] = useMore(places.toSorted((a, b) => b.alerts - a.alerts || (b.already_active ?? 0) - (a.already_active ?? 0) || (b.possible ?? 0) - (a.possible ?? 0)), 5);
-  const alerts = count(places.reduce((sum, place) => sum + place.alerts, 0), "alert");
+  const alerts = count(places.reduce((sum, place) => sum + place.alerts, 0), records ? "recording" : "alert");
   const active = places.reduce((sum, place) => sum + (place.already_active ?? 0), 0);
   const nameOf = (place: TriedPlace): string => capital((farm ? "" : `farm ${place.farm}, `) + (place.turbine ? turbinesOf(place.farm ?? farm, [place.turbine]) : "the farm"));
   const sofar = `${alerts} so far, on ${count(places.length, "turbine")}`;
   const stopped = places.length ? `Stopped before the end: ${sofar}.` : `It could not be tried on ${past}.`;
   return (
     <div class="stack">
-      <p role="status"><b>{done ? verdictOf(places, past, alerts, trends) : error ? stopped : `Trying: ${sofar}.`}</b></p>
+      <p role="status"><b>{done ? verdictOf(places, past, `${records ? "saved" : "raised"} ${alerts}`, trends) : error ? stopped : `Trying: ${sofar}.`}</b></p>
       {active > 0 && <p><b>Besides, {count(active, "alert")} would have been active already when the span began.</b></p>}
       {caveats && <p class="quiet">{caveats.join(" ")}</p>}
       <Problem error={error} />
       {done && places.length === 0 && <p>It watches none of that farm's turbines.</p>}
       {places.length > 0 && (
         <table>
-          <thead><tr><th>Where</th><th class="num">Tried on</th><th class="num">{trends ? "Time with a result" : "Samples present"}</th><th class="num">Alerts</th>{hasPossible && <th class="num">Possible periods</th>}<th>The first</th></tr></thead>
+          <thead><tr><th>Where</th><th class="num">Tried on</th><th class="num">{trends ? "Time with a result" : "Samples present"}</th><th class="num">{records ? "Recordings" : "Alerts"}</th>{hasPossible && <th class="num">Possible periods</th>}<th>The first</th></tr></thead>
           <tbody>
             {shown.map((place) => (
               <tr key={`${place.farm}.${place.turbine}`}>

@@ -7,9 +7,10 @@ import type { FarmCoverage, Probe, Rule } from "../lib/types";
 import { capital, count, number, sentence, turbinesOf, within, when } from "../lib/words";
 import { ShelvedLines, useShelves } from "./shelved";
 
-function trialWords({ would_fire = 0 }: FarmCoverage, hasReported: boolean, isUncounted: boolean): string {
+function trialWords({ would_fire = 0 }: FarmCoverage, hasReported: boolean, isUncounted: boolean, records?: boolean): string {
   if (!hasReported) return " It has not reported on this trial.";
-  if (isUncounted && !would_fire) return ", and what it would have raised is not known";
+  if (isUncounted && !would_fire) return `, and ${records ? "how often its test was met" : "what it would have raised"} is not known`;
+  if (records) return `, has had its test met ${isUncounted ? "at least " : ""}${count(would_fire, "time")}`;
   return `, would have raised ${isUncounted ? "at least " : ""}${count(would_fire, "alert")}`;
 }
 
@@ -30,7 +31,7 @@ export function Coverage({ rule }: { rule: Rule }) {
               <td class="wide">
                 {f.stale && <Tag tone="bad">As last reported</Tag>}{" "}
                 {f.version === rule.version ? <span class="quiet">version {f.version}</span> : f.version > 0 && <Tag tone="warn">Still on version {f.version}</Tag>}
-                {rule.trial && trialWords(f, f.version === rule.version, !!uncounted_farms?.includes(f.farm))}
+                {rule.trial && trialWords(f, f.version === rule.version, !!uncounted_farms?.includes(f.farm), rule.records)}
                 {(f.recorded || f.left_out) && `, has taken ${count(f.recorded ?? 0, "recording")}${f.left_out ? `, and the budget left out ${count(f.left_out)}` : ""}`}
                 {f.blind?.map((b) => <p>{capital(turbinesOf(f.farm, b.turbines))}: {b.reason}</p>)}
                 {f.partly?.map((b) => <p>{capital(turbinesOf(f.farm, b.turbines))}: <Tag tone="warn">In part</Tag> {b.reason}</p>)}
