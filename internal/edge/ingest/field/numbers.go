@@ -67,7 +67,12 @@ func (w *Write) Handover(node string, leg series.Leg, connected sample.Time, fin
 			return nil
 		default:
 			stood := named[place].Time
-			return &Handover{at: stood, isOfNoLeg: leg == 0, unbind: func(s *lastvalue.Sensor, gateway uint32) *lastvalue.Notice { return s.HandOver(gateway, stood) }}
+			h := &Handover{at: stood, isOfNoLeg: leg == 0, unbind: func(s *lastvalue.Sensor, gateway uint32) *lastvalue.Notice { return s.HandOver(gateway, stood) }}
+			h.turbine, h.longestPause = g.Turbine, named[0].Time-span.From
+			for i := range place {
+				h.longestPause = max(h.longestPause, named[i+1].Time-named[i].Time)
+			}
+			return h
 		}
 	}
 	return nil
@@ -81,6 +86,20 @@ type Handover struct {
 	isOfNoLeg bool
 	// unbinds has each group's, by sensor.
 	unbinds map[sample.Group]map[int]series.Reading
+	// longestPause is between the last connection's latest numbers, which are logged at a turbine.
+	longestPause sample.Time
+	turbine      int
+}
+
+// LeavesAHole reports whether the next connection's first message, by its stamp, was sent far longer after the last than the node ever pauses.
+// Numbers go round, so they also follow on if just a round of them was lost, or by chance after a restart.
+func (w *Write) LeavesAHole(h *Handover, stamp, connected sample.Time) bool {
+	const pauses, least = 16, 5 * sample.Second
+	var offset sample.Time
+	for _, c := range w.in.turbine(h.turbine).currentClocks() {
+		offset = min(offset, c.Offset)
+	}
+	return min(stamp+offset, connected)-h.at > max(pauses*h.longestPause, least)
 }
 
 // Outlasted returns the Handover of a birth on the write's own connection, which is known to have stood up to some time, and has been ended for the next.

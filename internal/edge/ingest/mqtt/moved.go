@@ -19,6 +19,7 @@ type resumption struct {
 	hash      uint32
 	resent    bool // The first may have come before: it says so, or its timestamp tells it from any other.
 	connected sample.Time
+	stamp     sample.Time // That of the first, or zero.
 }
 
 // birthPatience is how long after its node a device may be born, and not have been away.
@@ -109,6 +110,9 @@ func (n *edgeNode) follows(w *field.Write, from *resumption, session, unknownBit
 		lastSession = numbers[place] & sessionBits
 		return place, true
 	})
+	if handover != nil && w.LeavesAHole(handover, from.stamp, from.connected) {
+		return nil, 0
+	}
 	return handover, lastSession
 }
 

@@ -163,7 +163,7 @@ func (n *edgeNode) follow(h hand, m *incoming) {
 		return
 	}
 	if isFirst && h.isRelayed {
-		n.resumed = &resumption{m.Seq, m.Hash, h.isResent || m.IsStamped, h.connected}
+		n.resumed = &resumption{m.Seq, m.Hash, h.isResent || m.IsStamped, h.connected, m.Stamp}
 	}
 	switch n.needed = n.needed || !n.born; turn {
 	case afterGap:

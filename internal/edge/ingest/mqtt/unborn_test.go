@@ -73,6 +73,21 @@ func (u *unasked) playAlone(step string) {
 		u.die(u.session)
 		u.seq++
 		u.connect()
+	case "a while":
+		for range 600 {
+			u.publish(u.data(2, 0, false))
+			time.Sleep(500 * time.Millisecond)
+		}
+	case "move that loses a round", "long move":
+		var queue []packet
+		u.die(u.session)
+		for range 256 {
+			queue = append(queue, u.data(2, 0, false))
+			time.Sleep(500 * time.Millisecond)
+		}
+		if u.connect(); step == "long move" {
+			u.publish(queue...)
+		}
 	case "full queue":
 		queued := u.message("NDATA", "")
 		u.die(u.session)
@@ -130,6 +145,8 @@ func TestASwitchIsKnownWithNoBirthIfTheNumbersGoOn(t *testing.T) {
 		"fixed, birth, lossy move":                       "? ?",
 		"fixed, birth, lossy move, move, absence":        "? ? ? ?",
 		"fixed, birth, move, lossy move":                 "0 ? ?",
+		"fixed, birth, a while, move that loses a round": "0 ? ?",
+		"fixed, birth, a while, long move":               "0 0 0",
 		"fixed, birth, full queue":                       "? ?",
 		"fixed, birth, move, gap, move":                  "0 ? ? ?",
 		"fixed, birth, death, move":                      "? ? ?",
