@@ -150,6 +150,11 @@ func parseTime(flag, text string, now time.Time, direction time.Duration) (api.T
 	if d, ok := parseLength(text); ok {
 		return api.At(now.Add(direction * d)), nil
 	}
+	if epoch, err := strconv.ParseInt(text, 10, 64); err == nil && epoch >= 1e8 && epoch < 9e9 {
+		return api.At(time.Unix(epoch, 0)), nil
+	} else if err == nil && epoch >= 1e11 && epoch < 9e12 {
+		return api.At(time.UnixMilli(epoch)), nil
+	}
 	for _, layout := range []string{"2006-01-02T15:04:05Z07:00", "2006-01-02T15:04:05", "2006-01-02T15:04Z07:00", "2006-01-02T15:04", "2006-01-02"} {
 		if t, err := time.Parse(layout, strings.Replace(text, " ", "T", 1)); err == nil && api.At(t).UTC().Equal(t) {
 			return api.At(t), nil

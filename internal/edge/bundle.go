@@ -74,7 +74,9 @@ func (e *Edge) packBundle(ctx context.Context) (packed []byte) {
 	secrets = append(secrets, more...)
 	sched.Do(ctx, func() {
 		for i := range files {
-			if !strings.HasSuffix(files[i].Name, ".pprof") {
+			if strings.HasSuffix(files[i].Name, ".json") {
+				files[i].Data = support.ScrubJSON(files[i].Data, secrets)
+			} else if !strings.HasSuffix(files[i].Name, ".pprof") {
 				files[i].Data = support.Scrub(files[i].Data, secrets)
 			}
 		}

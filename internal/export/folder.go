@@ -172,6 +172,16 @@ func (f *folder) checkFiles(ctx context.Context, r *Report, files []File) (areWh
 	return areWhole, err
 }
 
+// isAmongData reports whether a file lies in a folder of samples or trends, or in that of an alert which a case doesn't have.
+func (f *folder) isAmongData(name string) bool {
+	top, rest, nested := strings.Cut(name, "/")
+	if alert, _, isInFolder := strings.Cut(rest, "/"); isInFolder && strings.EqualFold(top+"/", alertsFolder) {
+		_, isListed := f.listed[alertsFolder+alert+"/"+manifestFile]
+		return !isListed
+	}
+	return nested && slices.Contains([]string{CSV, Parquet, COMTRADE, "trends"}, strings.ToLower(top))
+}
+
 // findStrangers looks for files that the manifest doesn't list. One among the data would be read
 // with it. One beside the manifest is somebody's own work, which only a strict check refuses.
 func (f *folder) findStrangers(r *Report, strict bool) {
@@ -179,7 +189,7 @@ func (f *folder) findStrangers(r *Report, strict bool) {
 		if _, listed := f.listed[name]; err != nil || d.IsDir() || listed || name == manifestFile || name == signatureFile || !strict && strings.HasPrefix(path.Base(name), ".") {
 			return err
 		}
-		if top, _, nested := strings.Cut(name, "/"); strict || nested && slices.Contains([]string{CSV, Parquet, COMTRADE}, strings.ToLower(top)) {
+		if strict || f.isAmongData(name) {
 			r.problem("%s is not in the manifest", name)
 		} else {
 			r.note("%s is not part of the export.", name)

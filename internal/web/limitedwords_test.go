@@ -6,6 +6,7 @@ import (
 	"testing"
 
 	"github.com/windsnap/windsnap/api"
+	"github.com/windsnap/windsnap/internal/base/must"
 	"github.com/windsnap/windsnap/internal/sample"
 	"github.com/windsnap/windsnap/internal/web/webtest"
 )
@@ -24,4 +25,11 @@ func TestANameMayHaveItsScriptsVowelSigns(t *testing.T) {
 	c := newContractor(t)
 	equal(t, "it is taken", errOf(c.AddToken(t.Context(), api.Token{Name: "सुरेश", Role: api.Viewer})) == nil, true)
 	refused(t, errOf(c.AddToken(t.Context(), api.Token{Name: "maker\ufe0f", Role: api.Viewer})), api.CodeBadRequest, "letters")
+}
+
+func TestALimitedAccountIsToldTheTrueBudget(t *testing.T) {
+	c := newContractor(t)
+	must.Get(c.SetBudget(t.Context(), api.Budget{DailyMB: 7}))
+	got := c.browser.do("GET", c.URL+api.Prefix+"/budget", "", "Authorization", "Bearer "+c.token)
+	equal(t, "the budget", strings.TrimSpace(got.body), `{"daily_mb":7}`)
 }

@@ -45,6 +45,8 @@ func TestAFileOfTrendsIsPreviewedAndThenStored(t *testing.T) {
 	good.Remove = true
 	done, _ = post(api.Admin, good)
 	equal(t, "taking it away", fmt.Sprint(done.Stored, stored()), "1 0")
+	audit := c.browser.do("GET", c.URL+api.Prefix+"/audit", "", "Authorization", "Bearer "+must.Get(c.AddToken(t.Context(), api.Token{Name: "auditor", Role: api.Admin})).Secret).body
+	equal(t, "imports and removals in the audit log", fmt.Sprint(strings.Count(audit, "imported 1 ten"), strings.Count(audit, "to remove 1 ten")), "1 1")
 
 	// Reading that much would take a minute, so it is measured first.
 	var megabyte bytes.Buffer

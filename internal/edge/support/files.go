@@ -49,6 +49,13 @@ func Scrub(text []byte, secrets []string) []byte {
 	return address.ReplaceAll(text, []byte("$1$2"))
 }
 
+var jsonString = regexp.MustCompile(`"(?:[^"\\]|\\.)*"`)
+
+// ScrubJSON is Scrub for a document's strings alone. A secret such as "true" is then not taken out of its syntax.
+func ScrubJSON(text []byte, secrets []string) []byte {
+	return jsonString.ReplaceAllFunc(text, func(quoted []byte) []byte { return Scrub(quoted, secrets) })
+}
+
 // Pack encodes files in at most records.MostBundleBytes. It leaves out the largest until they fit, and says so.
 func Pack(files []records.BundleFile) []byte {
 	for {

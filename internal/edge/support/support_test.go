@@ -76,3 +76,9 @@ func TestPackKeepsToTheCap(t *testing.T) {
 		t.Errorf("it packed %d bytes", len(packed))
 	}
 }
+
+func TestScrubbedJSONCanStillBeRead(t *testing.T) {
+	if got := string(ScrubJSON([]byte(`{"up": true, "problem": "X-Urgent: \"true\""}`), []string{"true"})); got != `{"up": true, "problem": "X-Urgent: \"(hidden)\""}` {
+		t.Errorf("got %s", got)
+	}
+}

@@ -66,7 +66,7 @@ func (v *Vocabulary) WithLimit(name, text, from, to string) (Relimited, error) {
 			retold[l.x] = retelling{x, cmp.Or(l.unit.symbol, c.value.symbol)}
 		}
 	}
-	out.Name, edits[c.messageAt] = retell(name, retold), retell(text[c.messageAt.start:c.messageAt.end], retold)
+	out.Name, edits[c.messageAt] = c.retellLimits(name, retold), c.retellLimits(text[c.messageAt.start:c.messageAt.end], retold)
 	for _, at := range slices.SortedFunc(maps.Keys(edits), func(a, b span) int { return b.start - a.start }) {
 		out.Text = out.Text[:at.start] + edits[at] + out.Text[at.end:]
 	}
@@ -91,6 +91,26 @@ var toldNumber = regexp.MustCompile(`(?i)(\b(?:above|over|below|under|beyond|exc
 
 // inThousands is a number whose commas are no decimal mark.
 var inThousands = regexp.MustCompile(`^-?[1-9]\d{0,2}(,\d{3})+(\.\d+)?$`)
+
+// gateClause is a part of people's words that tells when a rule applies.
+var gateClause = regexp.MustCompile(`(?i)\b(?:while|when|whilst|after|during|unless|with)\b(?:[^,;:)]|,\d)*`)
+
+// retellLimits is retell for this rule's words. What they say of a gate stays, if that has the same number.
+func (c *checker) retellLimits(words string, limits map[float64]retelling) string {
+	inGates := maps.Clone(limits)
+	for _, gate := range c.plan.While {
+		for _, told := range toldNumber.FindAllStringSubmatch(gate.Text, -1) {
+			maps.DeleteFunc(inGates, func(x float64, _ retelling) bool { return told[2] == decimal(x) })
+		}
+	}
+	var out strings.Builder
+	done := 0
+	for _, at := range gateClause.FindAllStringIndex(words, -1) {
+		out.WriteString(retell(words[done:at[0]], limits) + retell(words[at[0]:at[1]], inGates))
+		done = at[1]
+	}
+	return out.String() + retell(words[done:], limits)
+}
 
 // retell changes the numbers of a name or a message that are plainly a limit: those with its unit, and bare ones after a word such as "above".
 // "Bearing 3", "over 3 days" and "later than 3:30" stay as they are.

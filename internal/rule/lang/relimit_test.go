@@ -2,6 +2,7 @@ package lang
 
 import (
 	"cmp"
+	"fmt"
 	"strings"
 	"testing"
 
@@ -77,6 +78,23 @@ func TestANamesNumberIsReadWhole(t *testing.T) {
 	} {
 		if rule, err := names.WithLimit(c[0], "read power | alert if above "+c[1], c[2], c[3]); err != nil || rule.Name != c[4] {
 			t.Errorf("%q becomes %q, %v", c[0], rule.Name, err)
+		}
+	}
+}
+
+func TestWhatANameSaysOfAGateStays(t *testing.T) {
+	const text = "read gearbox oil temp | only while nacelle temp above %d | alert if above 60"
+	names := NewVocabulary(catalog.Reference(1, 3))
+	for _, c := range []struct {
+		gate       int
+		name, want string
+	}{
+		{60, "Oil above 60 while nacelle above 60", "Oil above 65 while nacelle above 60"},
+		{60, "When the nacelle is over 60 °C: oil above 60", "When the nacelle is over 60 °C: oil above 65"},
+		{40, "Ring when oil is above 60", "Ring when oil is above 65"},
+	} {
+		if rule, err := names.WithLimit(c.name, fmt.Sprintf(text, c.gate), "60", "65"); err != nil || rule.Name != c.want {
+			t.Errorf("%q becomes %q, %v", c.name, rule.Name, err)
 		}
 	}
 }

@@ -27,12 +27,13 @@ type Server struct {
 	alerts  *alerts.Server
 	samples *samples.Server
 	// fleet is limited to no farms. Only that has the version of a rule that stopped watching the caller's.
-	fleet *serve.Core
+	fleet  *serve.Core
+	shares *shares
 }
 
 // New returns one machine's Server.
 func New(core, fleet *serve.Core, alerts *alerts.Server, samples *samples.Server) *Server {
-	return &Server{core, alerts, samples, fleet}
+	return &Server{core, alerts, samples, fleet, &shares{held: map[string]int64{}}}
 }
 
 func isAbsent(err error) bool {

@@ -11,6 +11,7 @@ import (
 	"slices"
 	"strconv"
 	"strings"
+	"sync"
 	"time"
 	"unicode"
 
@@ -85,19 +86,39 @@ func readAttachment(c *serve.Call) (given api.Attachment, err error) {
 	return given, checkName(given.Name)
 }
 
-// enter counts a request among the downloads, and sets memory aside for it.
-func (s *Server) enter(c *serve.Call, bytes int64) (leave func(), err error) {
+// shares is the memory that each account's files hold.
+type shares struct {
+	mu   sync.Mutex
+	held map[string]int64
+}
+
+// add returns the account's new share.
+func (s *shares) add(account string, bytes int64) int64 {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if s.held[account] += bytes; s.held[account] == 0 {
+		delete(s.held, account)
+	}
+	return s.held[account]
+}
+
+// enter counts a request among the downloads, and sets memory aside for it. One account gets half at most.
+func (s *Server) enter(c *serve.Call, bytes int64) (func(), error) {
 	done, err := s.Downloading.Enter(c)
 	if err != nil {
 		return nil, err
 	}
-	if !s.Decoded.TryAcquire(bytes) {
+	leave := func() {
+		s.shares.add(c.Who.Name, -bytes)
 		done()
+	}
+	if s.shares.add(c.Who.Name, bytes) > serve.MaxDecoded/2 || !s.Decoded.TryAcquire(bytes) {
+		leave()
 		return nil, serve.TooMany("long downloads and files")
 	}
 	return func() {
 		s.Decoded.Release(bytes)
-		done()
+		leave()
 	}, nil
 }
 

@@ -36,7 +36,7 @@ func (headquarters) MayReplace(context.Context, int, string, *access.State, bool
 
 func (h headquarters) Policy() model.Policy {
 	whole := h.hq.Policy()
-	return model.Policy{Version: whole.Version, RetentionDays: whole.RetentionDays, TrendsKept: whole.TrendsKept}
+	return model.Policy{Version: whole.Version, RetentionDays: whole.RetentionDays, TrendsKept: whole.TrendsKept, BudgetMB: whole.BudgetMB}
 }
 
 func (h headquarters) RuleHistory(ctx context.Context, id int) ([]model.RuleChange, error) {

@@ -44,7 +44,13 @@ func (s Server) store(ctx context.Context, c *serve.Call, cat *catalog.Catalog, 
 			return done, err
 		}
 		done.Stored, done.Measured = done.Stored+len(farms[farm])-measured, done.Measured+measured
-		s.Audit(c, "imported %s of farm %d", api.Count(len(farms[farm])-measured, "ten-minute value"), farm)
+		did, isRemoval := "imported", func(v trend.Value) bool { return v.Removes }
+		if !slices.ContainsFunc(farms[farm], func(v trend.Value) bool { return !v.Removes }) {
+			did = "asked to remove"
+		} else if slices.ContainsFunc(farms[farm], isRemoval) {
+			did = "imported or removed"
+		}
+		s.Audit(c, "%s %s of farm %d", did, api.Count(len(farms[farm])-measured, "ten-minute value"), farm)
 	}
 	return done, nil
 }
