@@ -78,7 +78,8 @@ func (page *casePage) addAlert(ctx context.Context, j *Job, m *Manifest) (err er
 func plotsOf(j *Job, m *Manifest) (plots []*plot, err error) {
 	a, trigger, gaps := m.alert(), m.Picture.Trigger, indexGaps(m)
 	rank := func(s Stream) int {
-		return slices.Index([]bool{slices.Contains(trigger.Tested, s.ID), slices.Contains(trigger.Inputs, s.ID), true}, true)
+		isFaults := a.ByHand != nil && slices.ContainsFunc(a.ByHand.Sensors, func(key api.Key) bool { return key == s.ID.Key }) // A linked snapshot has no trigger.
+		return slices.Index([]bool{slices.Contains(trigger.Tested, s.ID), isFaults || slices.Contains(trigger.Inputs, s.ID), true}, true)
 	}
 	var streams []Stream
 	for _, table := range m.Tables {

@@ -64,3 +64,13 @@ func TestWatchingWithAProvisoAddsUpToABound(t *testing.T) {
 		t.Errorf("got %q", got)
 	}
 }
+
+func TestALinkedSnapshotsPlotsBeginWithItsFaultsSensor(t *testing.T) {
+	j := scene(t)
+	m := unpack(t, j, Options{Format: CSV}).open().Manifest
+	m.Picture.Window = publicSpan(held)
+	m.Picture.Alert.ByHand = &api.ByHand{Reason: api.LinkOnset, Sensors: []api.Key{{Turbine: 1, Kind: wind, Sensor: 1}}}
+	if plots, err := plotsOf(j, &m); err != nil || len(plots) == 0 || plots[0].Title != "wind speed" {
+		t.Errorf("the first of %d plots is not its own: %v", len(plots), err)
+	}
+}

@@ -16,4 +16,6 @@ An independent test of the fix found that a device which is born again in a move
 
 **Cost.** One note for each node, which lists its devices, and the looks in the logs that a rebirth would have had.
 
-**Left.** With no birth there is no `bdSeq`. So one in 256 of the moves that lose messages passes for whole, also if the node has restarted among those.
+**A second fix.** With no birth there is no `bdSeq`, so one in 256 of the moves that lose messages passed for whole. Numbers now follow on only if the first message's stamp leaves no hole of 16 times the node's longest recent pause (`field.LeavesAHole`). The stories "move that loses a round" and "long move" of that test show both sides, and the first failed before.
+
+**Left.** A node that is mostly quiet, and loses just 256 messages in a burst, gives the same input as one that sent none.

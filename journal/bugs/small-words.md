@@ -2,18 +2,21 @@
 
 **Found by** independent tests of the operator's tools, of access and of the pages.
 
-| How it shows | Script |
-|---|---|
-| An account that is limited to some farms is told the default budget | `limited_account_wrong_budget.py` |
-| With no certificate, `verify` passes a case with added data | `verify_passes_added_case_data.py` |
-| Ten slow uploads of one account refuse everybody's | `slow_uploads_block_others.py` |
-| A plain header's value spoils a bundle's `health.json` | `bundle_health_is_not_json.py` |
-| `trends export` refuses epoch times | `trends_export_refuses_epoch.py` |
-| Change a limit rewrites equal numbers of a name or message that are not that limit | `new_limit_rewrites_other_numbers.py` |
-| The audit log calls a removal of trends an import | `removal_is_audited_as_an_import.py` |
-| Two marks for no value with a comma between them are read as one number | None |
-| Fleet's words for an upgrade or a change of settings can be stale, and `doctor` says nothing of a stopped upgrade | None |
-| A responder of one farm sees the name of another's failing receiver | None |
-| Some dialogs refuse every Save after somebody else's, some advice on rules is wrong, and narrow screens cut off buttons | None |
+| How it showed | Fix | Test |
+|---|---|---|
+| An account that is limited to some farms was told the default budget | It gets that part of the policy too | `TestALimitedAccountIsToldTheTrueBudget` |
+| With no certificate, `verify` passed a case with added data | Trends, and folders of other alerts, count as data | `TestDataThatIsAddedToACaseFailsItsCheck` |
+| Ten slow uploads of one account refused everybody's | One account gets half of the memory for files | `TestOneAccountsSlowUploadsLeaveRoomForOthers` |
+| A plain header's value spoilt a bundle's `health.json` | Secrets are taken only out of its strings | `TestScrubbedJSONCanStillBeRead` |
+| `trends export` refused epoch times | Every command takes them | `TestATimeMayBeInEpochSecondsOrMilliseconds` |
+| Change a limit rewrote a gate's equal number in a name or message | A clause that tells of the gate keeps it | `TestWhatANameSaysOfAGateStays` |
+| The audit log called a removal of trends an import | It says which | `TestAFileOfTrendsIsPreviewedAndThenStored` |
 
-**Open.** No fix has been tried.
+The finders' stories of those pass on real processes.
+
+**Open,** with no fix tried:
+
+- Two marks for no value with a comma between them are read as one number.
+- Fleet's words for an upgrade or a change of settings can be stale, and `doctor` says nothing of a stopped upgrade.
+- A responder of one farm sees the name of another's failing receiver.
+- Some dialogs refuse every Save after somebody else's, some advice on rules is wrong, and narrow screens cut off buttons.

@@ -33,6 +33,8 @@ type draft struct {
 	unread, away sample.Spans
 	// accounted is where some tested value held, or the farm has lost the input. In the rest of todo, the sources gave nothing good to test.
 	accounted sample.Spans
+	// silent is where the source of the tested sensors gave nothing at all.
+	silent sample.Spans
 }
 
 func newDraft(id records.AlertID, alert *state.Alert, was state.Following, cond *plan.Condition) *draft {
@@ -113,17 +115,31 @@ func (d *draft) account(span sample.Span) {
 	d.accounted.Put(span)
 }
 
-// untested returns where a worse value may lie because samples were missing or bad. A gate may have been closed instead.
+// untested returns where a worse value may lie because samples were missing or bad. A gate may have been closed instead,
+// so under one only a gap counts.
 func (d *draft) untested() sample.Spans {
-	if !d.HasWorst(d.severity) || len(d.While) > 0 {
+	if !d.HasWorst(d.severity) {
 		return nil
 	}
-	return d.todo.Minus(d.accounted)
+	untested := d.todo.Minus(d.accounted)
+	if len(d.While) > 0 {
+		return untested.Minus(untested.Minus(d.silent))
+	}
+	return untested
+}
+
+// testsOnly reports whether the alert has no value without a group.
+func (d *draft) testsOnly(g sample.Group) bool {
+	key := d.alert.Key
+	return g.Turbine == key.Turbine && (key.Sensor != 0 && key.Kind == g.Kind || len(d.Read) == 1 && d.Read[0].Kind == g.Kind)
 }
 
 // noteHole takes a hole in the input.
-func (d *draft) noteHole(hole series.Hole) {
+func (d *draft) noteHole(g sample.Group, hole series.Hole) {
 	if !series.LostByFarm(hole.Reason) {
+		if !hole.Some && d.testsOnly(g) {
+			d.silent = d.silent.Add(hole.Span)
+		}
 		return
 	}
 	if !hole.Span.Empty() {

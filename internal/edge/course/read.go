@@ -211,7 +211,7 @@ func (f *Follower) play(ctx context.Context, j *job, drafts []*draft, span sampl
 		sched.Do(ctx, func() {
 			for i, g := range inputs {
 				trace.FeedAll(g.Turbine, stretches[i].Runs, got)
-				noteHoles(drafts, stretches[i].Holes, got)
+				noteHoles(drafts, g, stretches[i].Holes, got)
 			}
 			if pause != nil {
 				pause(trace, got.To)
@@ -225,11 +225,11 @@ func (f *Follower) play(ctx context.Context, j *job, drafts []*draft, span sampl
 	return done
 }
 
-func noteHoles(drafts []*draft, holes []series.Hole, within sample.Span) {
+func noteHoles(drafts []*draft, g sample.Group, holes []series.Hole, within sample.Span) {
 	for _, hole := range holes {
 		hole.Span = hole.Span.Clip(within)
 		for _, d := range drafts {
-			d.noteHole(hole)
+			d.noteHole(g, hole)
 		}
 	}
 }

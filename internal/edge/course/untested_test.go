@@ -41,6 +41,15 @@ func TestAPeakThatItsSourceDidNotGiveIsUnreadUntilItComes(t *testing.T) {
 	}
 }
 
+func TestAGapUnderAGateIsUnread(t *testing.T) {
+	withRig(t, "only while nacelle temp below 2000 | alert if above 30", 101*second, hill, func(r *rig) {
+		r.lost = series.Hole{Span: r.span(590*second, 620*second), Reason: records.SourceSilent}
+		if got := r.readAt(700 * second).Unread; !got.Covers(r.span(590*second+plan.Stale, 620*second)) {
+			r.Errorf("%v is unread", got)
+		}
+	})
+}
+
 func TestWholeInputLeavesNothingUnread(t *testing.T) {
 	for _, step := range []string{"", "rolling mean 20s |", "rolling max 2 min |", "change over 1 min |", "group by turbine | take highest |", "only while nacelle temp below 200 |"} {
 		withRig(t, step+"alert if above 30", 150*second, hill, func(r *rig) {

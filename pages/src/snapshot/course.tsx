@@ -104,6 +104,7 @@ function Moments({ course, current }: { course: Course; current: string }): VNod
     { name: "Alert", time: alert.time, value: valueOf(alert), saved: <Opens record={alert} current={current} /> },
     ...(worst ? [{ name: alert.active ? "Worst so far" : "Worst", time: worst.time, value: reading(worst.value, alert.unit), saved: null }] : []),
     ...linked.filter((l) => l.reason !== "onset").map((l) => ({ name: capital(l.reason), time: l.time, value: "", saved: saved(l) })),
+    ...(alert.cleared && !linked.some((l) => l.reason === "end") ? [{ name: "Cleared", time: alert.cleared, value: "", saved: null }] : []),
     ...(latest ? [{ name: "Latest", time: latest.time, value: reading(latest.value, alert.unit), saved: null }] : []),
   ].sort((a, b) => between(b.time, a.time));
   return (
