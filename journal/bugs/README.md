@@ -6,22 +6,17 @@ With "No wrong answer", what is left concerns only tests, cost or reach. Open on
 
 | Bug | What goes wrong | State |
 |---|---|---|
-| [hinge-5](hinge-5.md) | a case's export gives two sensors one name | Open |
 | [seed-72011202](seed-72011202.md) | switches that a gateway loses with its name are put down to the source or the farm | Open |
-| [at-most-every](at-most-every.md) | `at most every` misses recordings | Open |
 | [backlog-bytes](backlog-bytes.md) | samples cross the link again | Open |
-| [course-words](course-words.md) | a slow fault's course, the event log and the grid report say some untrue things | Open |
 | [held-silence](held-silence.md) | silences ring for gateways that the farm holds back | Open |
-| [latch-8](latch-8.md) | after the link's outage, separate alerts are in no message | Open |
 | [outside-4](outside-4.md) | one slow OPC UA node delays the whole turbine, and raises a false silence | Open |
 | [sec-1](sec-1.md) | a credential that is used at a farm works at headquarters | Open |
 | [slow-not-dated](slow-not-dated.md) | after a failover, a slow sensor's record is `not_dated` | Open |
-| [small-words](small-words.md) | small faults of the tools and pages | Open |
 | [steady-step](steady-step.md) | a steady sensor's record lists no step of its clock | Open |
-| [steward-4](steward-4.md) | a line that is cut inside a number is stored | Open |
-| [steward-8](steward-8.md) | after a full disk and a restart, a true alert is withdrawn | Open |
 | [verge-2](verge-2.md) | headquarters' memory grows while a farm that others save from is away | Open |
-| [wallclock-5](wallclock-5.md) | edges that start with their clocks behind lose a field gateway's alerts | Open |
+| [small-words](small-words.md) | small faults of the tools and pages | Mended in part |
+| [course-words](course-words.md) | a slow fault's course, the event log and the grid report say some untrue things | Mended in part |
+| [wallclock-5](wallclock-5.md) | edges that start with their clocks behind lose a field gateway's alerts | Mended in part |
 | [twin-old-copy](twin-old-copy.md) | a twin's old copies hide a silence | Mended in part |
 | [reader-away](reader-away.md) | the time in which no edge reads a turbine is put down to its source | Mended in part |
 | [brink-2](brink-2.md) | a rule of silence unpacks a whole backlog, and an edge passes 4 GiB | Mended in part |
@@ -59,6 +54,11 @@ With "No wrong answer", what is left concerns only tests, cost or reach. Open on
 | [drawn-815](drawn-815.md) | a fast clock's samples are misdated near its step | Mended in part |
 | [starved-step](starved-step.md) | a clock's step back on starved edges is dated late | Open |
 | [rounded-slow](rounded-slow.md) | samples with rounded times are doubled, marked or left out | Mended, but for a limit |
+| [hinge-5](hinge-5.md) | a case's export gives two sensors one name | Mended |
+| [steward-4](steward-4.md) | a line that is cut inside a number is stored | Mended |
+| [latch-8](latch-8.md) | after the link's outage, separate alerts are in no message | Mended |
+| [at-most-every](at-most-every.md) | `at most every` misses recordings | Mended |
+| [steward-8](steward-8.md) | after a full disk and a restart, a true alert is withdrawn | Mended |
 | [seed-91001664](seed-91001664.md) | a complete record gets its late samples only after 10 minutes | Mended |
 | [half-imported](half-imported.md) | a file passes its preview, and its import stops half way | Mended |
 | [seed-91000727](seed-91000727.md) | a record does not show an offset of just over a millisecond | Mended |
