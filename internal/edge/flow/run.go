@@ -26,7 +26,7 @@ type run struct {
 	timings            map[sample.Group]records.Caveats
 	blind              sample.Spans
 	deaf               sample.Spans // When the farm kept nothing that it heard, as it was last told.
-	heardLate          sample.Time // The end of the last stretch whose samples did not all come on time.
+	heardLate          sample.Time  // The end of the last stretch whose samples did not all come on time.
 	// lostThrough is the end of the last span that it went without because the farm has lost it for good.
 	lostThrough sample.Time
 	// unjudged is where it lacked input, or an episode's waits, because a budget had run out, unless the ledger has that.
