@@ -12,22 +12,23 @@ import (
 
 // After a failure, a farm sends the ends of its windows without waiting: ahead of the Welcome, or as copies on a spare connection.
 
-// earlyBudget bounds the messages whose pieces wait for the Welcome, as workBudget does others.
+// earlyBudget bounds the messages that wait for the Welcome or for other messages, as workBudget does the rest.
 const earlyBudget = 32 << 20
 
-// awaitAdmission holds pieces back until the session may store them. Meanwhile they leave their room to the hello, and to alerts.
-func (s *session) awaitAdmission(cost int64) error {
+// await holds a message back until a channel is closed. Meanwhile it leaves its room to the hello, and to alerts.
+func (s *session) await(ready <-chan struct{}, cost int64) error {
 	select {
-	case <-s.admitted:
+	case <-ready:
 		return nil
 	default:
 	}
 	if s.earlyBytes.Add(cost) > earlyBudget {
-		return errors.New("the farm sent too much before its welcome")
+		return errors.New("the farm sent too much before its welcome, or ahead of other messages")
 	}
+	defer s.earlyBytes.Add(-cost)
 	s.budget.Release(cost)
 	select {
-	case <-s.admitted:
+	case <-ready:
 	case <-s.ctx.Done():
 	}
 	_ = s.budget.Acquire(context.WithoutCancel(s.ctx), cost) // Only a context makes it fail.

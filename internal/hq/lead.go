@@ -137,7 +137,8 @@ func (h *HQ) judgeWhileLeading(ctx context.Context) {
 	for ok := true; ok; ok = chans.Sleep(ctx, watchEvery) {
 		j := judge.New(ctx, judge.Config{
 			Archive: h.archive, Scope: h.scope, Explain: h.explain, CPU: h.cpu, Log: h.log, TakeSnapshot: h.TakeSnapshot, Trends: h.trendsOf,
-			Saving: func(b *archive.Batch, rows []*index.Row) { hook.QueueSaved(b, h.audience(), rows) },
+			Connection: h.latestConnection,
+			Saving:     func(b *archive.Batch, rows []*index.Row) { hook.QueueSaved(b, h.audience(), rows) },
 		})
 		h.judge.Store(j)
 		err := j.Run()

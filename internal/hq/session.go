@@ -19,7 +19,6 @@ import (
 	"github.com/windsnap/windsnap/internal/net/satlink"
 	"github.com/windsnap/windsnap/internal/net/trust"
 	"github.com/windsnap/windsnap/internal/sample"
-	"github.com/windsnap/windsnap/internal/snapshot/assemble"
 	"github.com/windsnap/windsnap/internal/snapshot/records"
 )
 
@@ -59,7 +58,7 @@ type session struct {
 	trends     chan []byte
 
 	budget *semaphore.Weighted // Of workBudget.
-	// admitted is closed once pieces may be stored. earlyBytes counts those that came before.
+	// admitted is closed once pieces may be stored. earlyBytes counts the messages that wait for that, or for others.
 	admitted   chan struct{}
 	admit      func()
 	earlyBytes atomic.Int64
@@ -69,6 +68,7 @@ type session struct {
 	wake    chan struct{}
 	steward steward
 
+	answers   answers
 	reopener  reopener
 	accounts  accountsAlone
 	upgrading upgrading
@@ -219,9 +219,9 @@ func (s *session) handle(data []byte, cost int64) error {
 	if up.Trends != nil {
 		s.passOnTrends(up.Trends)
 	}
-	if len(up.Pieces) > 0 {
-		if err := s.awaitAdmission(cost); err != nil {
-			return err
+	if len(up.Pieces) > 0 || up.Check != nil || up.Checked != nil {
+		if err := s.awaitEarlier(up.After, cost); err != nil {
+			return s.answer(up.N, err)
 		}
 	}
 	if up.Lists != nil {
@@ -255,24 +255,13 @@ func (s *session) handle(data []byte, cost int64) error {
 	if err := s.takeEdgesAccounts(up.Accounts); err != nil {
 		return fmt.Errorf("compare accounts: %w", err)
 	}
-	err := s.handleRest(&up)
-	if errors.Is(err, assemble.ErrDigest) {
-		s.send(&records.Down{Differs: []uint64{up.N}})
-		return nil
-	}
-	if err != nil {
-		return err
-	}
-	if up.N != 0 {
-		s.send(&records.Down{Saved: []uint64{up.N}})
-	}
-	return nil
+	return s.answer(up.N, s.handleRest(&up))
 }
 
 // handleRest takes what only the farm's own link can bring.
 func (s *session) handleRest(up *records.Up) error {
 	if len(up.Pieces)+len(up.Shelves)+len(up.Inquiry)+len(up.Forgotten)+len(up.Declined)+len(up.Offsets)+len(up.Cuts) == 0 &&
-		up.Recital == nil && up.Check == nil && up.Answer == nil && up.Hello == nil && up.Status == nil {
+		up.Recital == nil && up.Check == nil && up.Checked == nil && up.Answer == nil && up.Hello == nil && up.Status == nil {
 		return nil
 	}
 	if err := s.awaitHello(); err != nil {
@@ -290,6 +279,11 @@ func (s *session) handleRest(up *records.Up) error {
 	if up.Check != nil {
 		if err := s.check(up); err != nil {
 			return fmt.Errorf("check a span: %w", err)
+		}
+	}
+	if up.Checked != nil {
+		if err := s.storeChecked(up.Checked, up.N); err != nil {
+			return fmt.Errorf("store that an alert is checked: %w", err)
 		}
 	}
 	if err := s.answerInquiry(up.Inquiry); err != nil {
@@ -386,11 +380,16 @@ func (s *session) welcome(hello *records.Hello) error {
 	if err != nil {
 		return err
 	}
-	// The farm ends a cut as soon as it hears that all of it is here.
+	welcome := &records.Down{Welcome: &records.Welcome{Have: have.Have, Seams: have.Seams, Release: records.Release, KeepsOrder: true, IsEarly: hello.TakesEarly}}
+	if hello.TakesEarly { // It may take a second to reopen a storm's records, and the link would be idle.
+		s.send(welcome)
+		welcome = &records.Down{Reopened: true}
+	}
+	// The farm then ends the cuts of which all is here.
 	if err := s.reopenWanted(have.Have); err != nil {
 		return err
 	}
-	s.send(&records.Down{Welcome: &records.Welcome{Have: have.Have, Seams: have.Seams, Release: records.Release}})
+	s.send(welcome)
 	if err := s.recount(); err != nil {
 		return err
 	}

@@ -49,6 +49,27 @@ func (s *State) Checkable(now sample.Time) (alerts map[records.AlertID]Outdated,
 	return alerts, more
 }
 
+// Overdue returns the Rev of each outdated lone alert that headquarters has, and whose first record is due by some time.
+func (s *State) Overdue(by sample.Time) map[records.AlertID]int {
+	byRule := map[int][]records.AlertID{}
+	for id := range s.Outdated {
+		a := s.Alerts[id]
+		if a == nil || !a.AtHQ || a.Revision > 0 || a.Undated || a.ByHand != nil || plan.Window(a.Time).To > by {
+			continue
+		}
+		if len(byRule[a.Rule]) <= records.StormAbove {
+			byRule[a.Rule] = append(byRule[a.Rule], id)
+		}
+	}
+	revs := map[records.AlertID]int{}
+	for _, ids := range byRule {
+		for i := 0; i < len(ids) && len(ids) <= records.StormAbove; i++ {
+			revs[ids[i]] = s.Alerts[ids[i]].Rev
+		}
+	}
+	return revs
+}
+
 // partsOf returns this farm's share of an alert's picture, causes first, and whether that has report-on-change kinds.
 func (s *State) partsOf(alert *Alert, lead sample.Time) (parts []plan.Part, onChange bool) {
 	rule, cat := s.RuleOf(alert.Watch)

@@ -64,7 +64,7 @@ func (s *scheduler) learn(holdings *records.Holdings) {
 		sh, spans := s.group(h.Group), h.Spans.Minus(s.known)
 		for _, j := range s.again[h.Group] {
 			if j.Replaces {
-				sh.doubted = sh.doubted.Union(spans.Clip(j.Span))
+				sh.doubted = sh.doubted.Union(spans.Clip(j.Span).Minus(sh.filled)) // This session has sent that, in the right edition.
 				spans = spans.Minus(sample.Spans{j.Span})
 			}
 		}

@@ -31,6 +31,25 @@ func crowdsOf(jobs []*job) (crowds [][]*job) {
 	return crowds
 }
 
+// loneWindows is some of a cut's lone jobs, by turbine.
+type loneWindows map[int][]*job
+
+// note adds a job or, if it is of late samples, tells it when those are needed. Until then they are no window's end.
+func (all loneWindows) note(j *job) {
+	switch {
+	case j.isLone():
+		for _, turbine := range j.Turbines {
+			all[turbine] = append(all[turbine], j)
+		}
+	case j.isLate() && j.Weight < cut.Heavy && !j.ByHand && len(j.Turbines) == 1:
+		for _, window := range all[j.Turbines[0]] {
+			if window.Span.To >= j.Span.To && window.Meets(j.Part) {
+				j.neededAt = min(cmp.Or(j.neededAt, sample.Forever), window.Span.To)
+			}
+		}
+	}
+}
+
 // markBunches finds the lone jobs that end so close together that their last pieces but one would still be
 // crossing at their end. A failure then would lose those too.
 func (s *scheduler) markBunches(jobs []*job) {

@@ -1,6 +1,7 @@
 package uplink
 
 import (
+	"cmp"
 	"context"
 	"slices"
 	"time"
@@ -34,6 +35,11 @@ type Briefing struct {
 	Until sample.Time
 	// AtStandby says that headquarters answers at its standby site.
 	AtStandby bool `cbor:",omitempty"`
+	// RoundTrip is the least that an acknowledgement takes. So an end outlasts Until, while no more of it can have had one.
+	RoundTrip sample.Time `cbor:",omitempty"`
+	Skills    Skills      `cbor:",omitzero"`
+
+	staleFrom sample.Time // When Until comes to count, or zero for never.
 }
 
 // Readiness answers a Briefing.
@@ -45,7 +51,7 @@ type Readiness struct {
 func (s *session) briefing(mayArrive bool) Briefing {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	b := Briefing{AtStandby: s.atStandby.Load(), Bits: s.conn.Rate()}
+	b := Briefing{AtStandby: s.atStandby.Load(), Bits: s.conn.Rate(), Skills: s.skills}
 	if s.scheduler != nil {
 		b.Ends = s.scheduler.ends(sample.Now(), mayArrive, s.conn.Waits)
 	}
@@ -69,9 +75,10 @@ func (s *session) briefDeputy(ctx context.Context) error {
 			continue
 		}
 		if s.deputy != "" {
-			until := last.Now + sample.Time(time.Since(answeredAt)+s.briefingLasts())
+			lasts := sample.Time(s.briefingLasts())
+			until := last.Now + sample.Time(time.Since(answeredAt)) + lasts
 			b := s.briefing(true)
-			b.Until = until
+			b.Until, b.RoundTrip = until, lasts-sample.Time(electedEvery)
 			answer, err := s.Farm.Brief(ctx, s.deputy, b)
 			if last, answeredAt = answer, time.Now(); last.HasSpare {
 				warmAt = time.Now()
@@ -97,13 +104,13 @@ func (u *Uplink) Briefed(b Briefing) Readiness {
 	return Readiness{HasSpare: u.spare.Load() != nil, Now: sample.Now()}
 }
 
-// lastBriefing returns it with its age. A stale one has no ends.
+// lastBriefing returns it with its age.
 func (u *Uplink) lastBriefing() (Briefing, time.Duration) {
 	u.mu.Lock()
 	defer u.mu.Unlock()
 	age := time.Since(u.briefedAt)
 	if age >= briefStale || sample.Now() >= u.briefed.Until {
-		u.briefed.Ends = nil
+		u.briefed.staleFrom = 1
 	}
 	return u.briefed, age
 }
@@ -129,15 +136,19 @@ func (u *Uplink) standIn(ctx context.Context) {
 	if sends {
 		u.Log.Info("the leader is late, so this edge sends the ends of windows")
 		held.Expect(b.Bits)
-		s.resume(b.Ends)
+		b.staleFrom, b.Skills.KeepsOrder = cmp.Or(b.staleFrom, max(b.Until-sample.Time(electedEvery), 1)), false // No copy is answered.
+		s.resume(&b)
 		work.Go(func() error { return s.sendPieces(ctx) })
 	}
 	work.Go(func() error {
-		for u.isLeaderLate() && (!sends || sample.Now() < b.Until-sample.Time(electedEvery)) && chans.Sleep(ctx, electedEvery) {
+		for u.isLeaderLate() && chans.Sleep(ctx, electedEvery) {
 		}
 		return errLed
 	})
 	_ = work.Wait() // Whatever has not gone is left to the leader.
+	if sends {
+		s.scheduler.staleFrom = sample.Forever // The briefing keeps its own.
+	}
 	rest := s.briefing(true)
 	u.mu.Lock()
 	defer u.mu.Unlock()

@@ -23,6 +23,10 @@
 // Meanwhile bulk is held back, unless it ranks before those pictures, as causes do. Beyond 2 s,
 // that takes a twentieth of the time at most.
 //
+// Late samples have the spans that they touch checked by digest, and sent if that differs. Until their window is about to end,
+// that is bulk. From then on, a lone picture waits for no answer: a check names the messages that it must follow, and so
+// does the word that its alert has been checked (checked.go).
+//
 // # A new connection
 //
 // A connection counts at HQ from its hello, and then replaces the farm's earlier one.
@@ -32,7 +36,8 @@
 // dropped parts of it.
 //
 // A new connection carries alerts at once, and samples after one round trip, in which HQ says what
-// it already has of the open snapshots and the last 40 s. An older time takes one more.
+// it already has of the open snapshots and the last 40 s. An older time takes one more. No cut ends until HQ has
+// also reopened the records that those pieces may change.
 //
 // An alert that is pending at the farm is sent too, and again when it ends or has its snapshot id.
 // If it is still pending after 10 s, HQ hands it back to the farm's leader, since the edge that
@@ -52,14 +57,15 @@
 //   - A lone window ends: Its last second also goes to the other machine, as a copy. Such copies
 //     add a 32nd to the bytes at most.
 //   - The deputy has had no word for 0.2 s, and nothing else from the leader for 0.1 s: It sends those windows' ends as copies, until the
-//     leader is heard, it leads itself, or that word is a round trip old, or 0.7 s.
+//     leader is heard, it leads itself, or that word is 0.7 s old. Once the word is a round trip old, an end goes only
+//     while the leader could not yet have had more of it acknowledged.
 //   - A lone window has ended, and one of its lane's edges has missed two beats or has just been
 //     dropped: The other edge records that end from its own log, gets it onto a second disk, and it
 //     goes as a copy. This needs the batch protocol, whose batches show that nothing is missing.
 //   - An HQ machine's answer is 0.1 s overdue, or it has saved nothing for 0.25 s too long: The
 //     leader sends copies of unacknowledged alerts and windows' ends to the other machine.
 //   - The deputy is elected, or the leader gives its machine up: The spare becomes the farm's
-//     connection, and windows' ends follow its hello at once. All else waits for HQ to say what it
+//     connection, and windows' ends and their checks follow its hello at once. All else waits for HQ to say what it
 //     has.
 //
 // HQ stores a copy's samples only if it has nothing of that span, and never acknowledges a copy. A

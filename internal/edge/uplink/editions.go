@@ -83,6 +83,39 @@ func (sh *shipped) awaitsEarlier(p *pull) bool {
 	return slices.ContainsFunc(sh.unanswered, func(sent sentPiece) bool { return sent.edition < p.edition && !sent.span.Clip(p.span).Empty() })
 }
 
+// mayFollow reports whether a pull's check may go before that is answered. Only a lone picture's end is worth the checks that this may waste.
+func (s *scheduler) mayFollow(sh *shipped, p *pull, now sample.Time) bool {
+	return s.keepsOrder && now < sh.endingUntil && !sh.gapped.Meets(p.span)
+}
+
+// putOff has a span taken again later, and reports that, unless its piece may go now. A check must then come after some messages.
+func (s *scheduler) putOff(p *pull, piece *records.Piece, now sample.Time) (after []uint64, isPutOff bool) {
+	sh := s.group(p.group)
+	switch follows := p.doubted && sh.awaitsEarlier(p); {
+	case p.doubted && piece.HasGaps() && (follows || p.isBlind):
+		sh.gapped, isPutOff = sh.gapped.Add(p.span), true
+	case follows:
+		var haveGone bool
+		after, haveGone = s.messagesOf(sh, p.span)
+		isPutOff = !haveGone
+	case !p.doubted:
+		isPutOff = p.span.From < s.unsentFrom(p.group, now)
+	}
+	if isPutOff {
+		delete(s.pulls, p)
+		s.retry(p, sample.Spans{p.span}, now+answerPause)
+	}
+	return after, isPutOff
+}
+
+// unchecked notes that a check has failed, though perhaps only because one that it followed has.
+func (s *scheduler) unchecked(p *pull, edition uint64, now sample.Time) {
+	sh := s.group(p.group)
+	s.answered(sh, sentPiece{p.span, edition})
+	sh.doubt(sh.saved.Holes(p.span))
+	s.retry(p, sample.Spans{p.span}, now)
+}
+
 // splitDoubted has a doubted span taken again in parts, if its piece has both samples and gaps.
 // Only a part without gaps can be checked. It reports whether it did.
 func (s *scheduler) splitDoubted(p *pull, piece *records.Piece, now sample.Time) bool {
@@ -97,8 +130,11 @@ func (s *scheduler) splitDoubted(p *pull, piece *records.Piece, now sample.Time)
 	return true
 }
 
-// wanting lists the parts of a span that have not been taken. Each is doubted either wholly or not at all.
-func (sh *shipped) wanting(span sample.Span) (parts []sample.Span) {
+// wanting lists the parts of a span that have not been taken. Each is doubted either wholly or not at all, and on one side of a time.
+func (sh *shipped) wanting(span sample.Span, border sample.Time) (parts []sample.Span) {
+	if span.From < border && border < span.To {
+		return append(sh.wanting(sample.Span{From: span.From, To: border}, 0), sh.wanting(sample.Span{From: border, To: span.To}, 0)...)
+	}
 	for _, hole := range sh.taken.Holes(span) {
 		parts = append(parts, sh.doubted.Holes(hole)...)
 		for _, doubted := range sh.doubted.Clip(hole) {

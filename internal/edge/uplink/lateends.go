@@ -103,6 +103,9 @@ func (s *session) sendEnds(like *pull, pieces []records.Piece, marks []records.M
 	for i, piece := range pieces {
 		// A late batch may take another's place. Field samples that are whole and on time can only be resent, and each takeover lists those as late.
 		_, isField := piece.WithoutTimed()
+		if piece.Span.From < s.scheduler.unsentFrom(piece.Group, sample.Now()) {
+			continue
+		}
 		if !s.scheduler.isOwed(piece.Group, piece.Span) || !isField && len(piece.Data) > 0 && s.scheduler.editionOf(piece.Group, piece.Span) != 0 {
 			continue
 		}

@@ -58,6 +58,21 @@ func (s *scheduler) forgetArrived(sh *shipped) {
 	})
 }
 
+// messagesOf returns the numbers of those that have some of a span, and may be unanswered. One may still wait for its round.
+func (s *scheduler) messagesOf(sh *shipped, span sample.Span) (numbers []uint64, haveGone bool) {
+	s.forgetArrived(sh)
+	for _, p := range sh.underWay {
+		switch {
+		case p.span.Clip(span).Empty():
+		case p.isGathering:
+			return nil, false
+		case p.number != 0:
+			numbers = append(numbers, p.number)
+		}
+	}
+	return numbers, true
+}
+
 // takePromoted returns the pulls that have been promoted since the last call.
 func (s *scheduler) takePromoted() (promoted []*pull) {
 	promoted, s.promoted = s.promoted, nil

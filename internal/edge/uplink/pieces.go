@@ -42,6 +42,10 @@ func (s *session) sendPieces(ctx context.Context) error {
 		now := sample.Now()
 		s.mu.Lock()
 		s.tellUpdated()
+		if err := s.sendChecked(); err != nil {
+			s.mu.Unlock()
+			return err
+		}
 		s.scheduler.setLink(now, s.conn.Rate())
 		pulls, wakeAt := s.scheduler.next(now, min(int(s.conn.Rate()/8), 8<<20)+32<<10, s.conn.Queued)
 		for _, p := range s.scheduler.takePromoted() {
@@ -96,8 +100,10 @@ func (s *session) takeCuts() (moreChecks sample.Time, restedAt time.Time) {
 	var outdated map[records.AlertID]state.Outdated
 	var relayed map[string]int
 	var doubts []state.Doubt
+	var overdue map[records.AlertID]int
 	s.Farm.Read(func(farm *state.State) {
 		outdated, moreChecks = farm.Checkable(sample.Now())
+		overdue = farm.Overdue(sample.Now() + near)
 		relayed, doubts = maps.Clone(farm.Relayed), farm.Doubts
 	})
 	cuts, groups := s.cuts()
@@ -106,7 +112,7 @@ func (s *session) takeCuts() (moreChecks sample.Time, restedAt time.Time) {
 	began := time.Now()
 	s.scheduler.setCuts(sample.Now(), cuts, groups)
 	s.scheduler.setOutdated(outdated, groups)
-	s.relayed, s.doubts = relayed, doubts
+	s.relayed, s.doubts, s.overdue = relayed, doubts, overdue
 	// Just after a failure, most of that time is spent waiting for a processor, and pictures wait for the next look.
 	const restPerJob = 200 * time.Microsecond
 	return moreChecks, time.Now().Add(min(chans.GatherAfter(began), time.Duration(len(s.scheduler.jobs))*restPerJob))
@@ -133,7 +139,8 @@ func (s *session) sendPiece(ctx context.Context, p *pull) error {
 	if s.scheduler.measure(p, &piece, sample.Now()) {
 		chans.Signal(s.pump)
 	}
-	if s.scheduler.splitSaved(p, sample.Now()) || s.scheduler.splitLarge(p, &piece, sample.Now()) || s.scheduler.splitDoubted(p, &piece, sample.Now()) {
+	after, isPutOff := s.scheduler.putOff(p, &piece, sample.Now())
+	if isPutOff || s.scheduler.splitSaved(p, sample.Now()) || s.scheduler.splitLarge(p, &piece, sample.Now()) || s.scheduler.splitDoubted(p, &piece, sample.Now()) {
 		chans.Signal(s.pump)
 		return nil
 	}
@@ -146,12 +153,11 @@ func (s *session) sendPiece(ctx context.Context, p *pull) error {
 	meaning := unsaved{piece: &records.Piece{Group: piece.Group, Span: piece.Span, Gaps: piece.Gaps}, edition: mark.Edition}
 	meaning.instead = func() error {
 		s.scheduler.refused(p, meaning.piece, mark.Edition, sample.Now())
-		chans.Signal(s.pump)
 		return nil
 	}
 	short, period := piece.WithoutRate()
 	short, timed := short.WithoutTimed()
-	if s.takesRounds && p.class == satlink.Tail && !p.doubted {
+	if s.skills.TakesRounds && p.class == satlink.Tail && !p.doubted {
 		short.Mark = told
 		return s.gather(ctx, p, meaning, records.Shipped{Piece: short, Period: period, Timed: timed})
 	}
@@ -163,9 +169,14 @@ func (s *session) sendPiece(ctx context.Context, p *pull) error {
 		return send()
 	}
 	asking := meaning
-	asking.instead = send
+	if asking.instead = send; len(after) > 0 {
+		asking.instead = func() error {
+			s.scheduler.unchecked(p, mark.Edition, sample.Now())
+			return nil
+		}
+	}
 	check := records.Check{Group: piece.Group, Span: piece.Span, Digest: mark.Digest}
-	up := records.Up{N: s.awaited.add(asking), Check: &check, Notes: short.Gaps, Marks: []records.Mark{told}, Period: period, Timed: timed}
+	up := records.Up{N: s.awaited.add(asking), After: after, Check: &check, Notes: short.Gaps, Marks: []records.Mark{told}, Period: period, Timed: timed}
 	return s.sendFor(up, p)
 }
 
@@ -173,7 +184,10 @@ func (s *session) sendPiece(ctx context.Context, p *pull) error {
 func (s *session) sendFor(up records.Up, pulls ...*pull) error {
 	message, class, rank := records.Marshal(up), pulls[0].class, pulls[0].rank
 	for _, p := range pulls {
-		p.message, p.isGathering, class, rank = message, false, class|p.flaggedClass(), min(rank, p.rank)
+		p.message, p.number, p.isGathering, class, rank = message, up.N, false, class|p.flaggedClass(), min(rank, p.rank)
+	}
+	if len(s.overdue) > 0 {
+		chans.Signal(s.pump)
 	}
 	switch w, isLeaders := s.conn.(*watched); {
 	case isLeaders && pulls[0].doubted: // Headquarters would drop a copy, since it has something of that span.

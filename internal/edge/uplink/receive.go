@@ -34,6 +34,9 @@ func (s *session) receive(ctx context.Context) error {
 		}
 		s.recall(ctx, &down)
 		s.passOnTrends(ctx, down.Trends)
+		if err := s.takeWelcome(down.Welcome); err != nil {
+			return err
+		}
 		s.take(&down)
 		if err := s.sendDiffering(down.Differs); err != nil {
 			return err
@@ -61,6 +64,7 @@ func (s *session) sendDiffering(numbers []uint64) error {
 		if err := meaning.instead(); err != nil {
 			return err
 		}
+		chans.Signal(s.pump)
 	}
 	return nil
 }
@@ -68,15 +72,7 @@ func (s *session) sendDiffering(numbers []uint64) error {
 func (s *session) take(down *records.Down) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	if down.Welcome != nil {
-		s.outdated.Store(down.Welcome.Release < records.OldestPeer)
-		s.takesRounds = down.Welcome.Release >= records.Release6
-	}
-	if down.Welcome != nil && s.welcomedAt == 0 && !s.outdated.Load() {
-		s.welcome(down.Welcome.Have)
-		s.scheduler.noteSeams(down.Welcome.Seams, 0)
-		chans.Signal(s.pump)
-	}
+	s.isReopened = s.isReopened || down.Reopened
 	if down.Holdings != nil && s.scheduler != nil {
 		s.scheduler.learn(down.Holdings)
 		chans.Signal(s.pump)

@@ -1,8 +1,13 @@
 package uplink
 
 import (
+	"cmp"
+	"maps"
 	"slices"
 
+	"github.com/windsnap/windsnap/internal/base/chans"
+	"github.com/windsnap/windsnap/internal/edge/cut"
+	"github.com/windsnap/windsnap/internal/net/satlink"
 	"github.com/windsnap/windsnap/internal/sample"
 	"github.com/windsnap/windsnap/internal/snapshot/records"
 )
@@ -26,17 +31,45 @@ type End struct {
 	From  sample.Time
 }
 
+// Skills is what a machine of headquarters can read.
+type Skills struct {
+	TakesRounds bool `cbor:",omitempty"`
+	KeepsOrder  bool `cbor:",omitempty"`
+}
+
 // resume gives the session a scheduler that ships only some ends, until the Welcome.
-func (s *session) resume(ends []End) {
-	if len(ends) == 0 {
+func (s *session) resume(from *Briefing) {
+	if len(from.Ends) == 0 {
 		return
 	}
-	s.scheduler = newScheduler(nil, s.Farm.Rate)
+	s.scheduler, s.skills = newScheduler(nil, s.Farm.Rate), from.Skills
 	s.newCuts.Store(true)
-	s.scheduler.resumed = make(map[sample.Group]sample.Time, len(ends))
-	for _, end := range ends {
+	s.scheduler.keepsOrder, s.scheduler.staleFrom, s.scheduler.roundTrip = from.Skills.KeepsOrder, cmp.Or(from.staleFrom, sample.Forever), from.RoundTrip
+	s.scheduler.resumed = make(map[sample.Group]sample.Time, len(from.Ends))
+	for _, end := range from.Ends {
 		s.scheduler.resumed[end.Group] = end.From
 	}
+}
+
+// takeWelcome fails if the machine may have misread what went ahead of it. Nothing has been settled by its answers.
+func (s *session) takeWelcome(w *records.Welcome) error {
+	if w == nil {
+		return nil
+	}
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	assumed := s.skills
+	s.skills = Skills{TakesRounds: w.Release >= records.Release6, KeepsOrder: w.KeepsOrder}
+	if assumed.TakesRounds && !s.skills.TakesRounds || assumed.KeepsOrder && !s.skills.KeepsOrder {
+		return errSkills
+	}
+	if s.outdated.Store(w.Release < records.OldestPeer); s.welcomedAt == 0 && !s.outdated.Load() {
+		s.welcome(w.Have)
+		s.scheduler.noteSeams(w.Seams, 0)
+		s.scheduler.keepsOrder, s.isReopened = w.KeepsOrder, s.isReopened || !w.IsEarly
+		chans.Signal(s.pump)
+	}
+	return nil
 }
 
 // welcome needs s.mu held.
@@ -54,16 +87,71 @@ func (s *session) welcome(have []records.Have) {
 }
 
 // unsent returns the part of a span that may be shipped, for all that the scheduler knows of headquarters.
-func (s *scheduler) unsent(g sample.Group, span sample.Span) sample.Span {
+func (s *scheduler) unsent(g sample.Group, span sample.Span, now sample.Time) sample.Span {
 	if !span.Empty() && !s.known.Covers(span) { // Late spans take those that follow along.
 		span.To = s.known.Holes(span)[0].From
 	}
-	if from, isEnd := s.resumed[g]; isEnd {
-		span.From = min(max(span.From, from), span.To)
-	} else if s.resumed != nil {
-		span.From = span.To
-	}
+	span.From = min(max(span.From, s.unsentFrom(g, now)), span.To)
 	return span
+}
+
+// unsentFrom returns a time after which an earlier session has had nothing of a group acknowledged that this one doesn't know of.
+func (s *scheduler) unsentFrom(g sample.Group, now sample.Time) sample.Time {
+	if s.resumed == nil {
+		return 0
+	}
+	if from, isEnd := s.resumed[g]; isEnd && (now < s.staleFrom || now < s.nextStops[g]+s.roundTrip) {
+		return from
+	}
+	return sample.Forever
+}
+
+// findNextStops works out when a leader that has gone on could first have sent more of each end. That is at one of its jobs' stops.
+func (s *scheduler) findNextStops() {
+	if s.resumed == nil || s.staleFrom == sample.Forever || s.roundTrip == 0 {
+		return
+	}
+	s.nextStops = make(map[sample.Group]sample.Time, len(s.resumed))
+	earliest := slices.Min(slices.Collect(maps.Values(s.resumed)))
+	for _, j := range s.jobs {
+		for i := 0; i < len(j.groups) && j.Span.To > earliest; i++ {
+			g := j.groups[i]
+			if from, isEnd := s.resumed[g]; isEnd && j.Span.To > from {
+				s.nextStops[g] = min(cmp.Or(s.nextStops[g], sample.Forever), j.firstStopAfter(from))
+			}
+		}
+	}
+}
+
+// firstStopAfter holds on any link. A storm's pieces may end anywhere.
+func (j *job) firstStopAfter(t sample.Time) sample.Time {
+	if j.Weight >= cut.Heavy {
+		return t
+	}
+	first := j.Span.To
+	for _, before := range slices.Concat(lightStops, fastStops, bunchStops, slowStops) {
+		if at := j.Span.To - before; at > t {
+			first = min(first, at)
+		}
+	}
+	return first
+}
+
+// shippable returns what a job may ship of a group now. Headquarters may have it up to some time, which the Welcome has yet to say.
+// A picture that is about to end waits for the check of its late spans, and a check is no sample, so it may cross twice.
+func (s *scheduler) shippable(j *job, g sample.Group, class satlink.Class, now sample.Time) (due sample.Span, blindUntil sample.Time) {
+	due = s.due(j, g, now)
+	if s.resumed == nil || !s.keepsOrder || !j.isLate() || j.Weight >= cut.Heavy || class != satlink.Tail {
+		return s.unsent(g, due, now), 0
+	}
+	blindUntil = sample.Forever
+	if from, isEnd := s.resumed[g]; isEnd {
+		blindUntil = from
+	}
+	if s.unsentFrom(g, now) == sample.Forever {
+		due.To = max(due.From, min(due.To, blindUntil))
+	}
+	return due, blindUntil
 }
 
 // ends lists the groups whose windows are ending. What has not been acknowledged counts as sent only if it mayArrive, and no longer waits for the link.
@@ -75,7 +163,7 @@ func (s *scheduler) ends(now sample.Time, mayArrive bool, waits func([]byte) boo
 			continue
 		}
 		for _, g := range j.groups {
-			if listed[g] {
+			if listed[g] || s.unsentFrom(g, now) == sample.Forever {
 				continue
 			}
 			if from := s.sentThrough(g, mayArrive, waits); from < j.Span.To {
@@ -87,12 +175,8 @@ func (s *scheduler) ends(now sample.Time, mayArrive bool, waits func([]byte) boo
 }
 
 func (s *scheduler) sentThrough(g sample.Group, mayArrive bool, waits func([]byte) bool) sample.Time {
-	from, isEnd := s.resumed[g]
-	if s.resumed != nil && !isEnd {
-		return sample.Forever
-	}
 	sh := s.group(g)
-	through := max(from, endOf(sh.saved), endOf(sh.doubted), sh.doubtedThrough)
+	through := max(s.resumed[g], endOf(sh.saved), endOf(sh.doubted), sh.doubtedThrough)
 	if !mayArrive {
 		return through
 	}

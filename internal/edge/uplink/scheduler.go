@@ -65,6 +65,10 @@ type scheduler struct {
 	known, inquired sample.Spans
 	// resumed, until the Welcome, has the only groups that may be shipped, and from when.
 	resumed map[sample.Group]sample.Time
+	// From staleFrom on, that holds only until a roundTrip after each group's time in nextStops.
+	staleFrom, roundTrip sample.Time
+	nextStops            map[sample.Group]sample.Time
+	keepsOrder           bool // As in Skills.
 	// awaitSettling has the cuts that are settled even if that leaves all their groups.
 	awaitSettling map[string]bool
 	// costs has shipped.cost by kind, from the last piece of any turbine.
@@ -104,6 +108,8 @@ type job struct {
 	// retryAt is the first retry that the pass has found in its spans. isReplaced says that its cut has a later revision.
 	retryAt    sample.Time
 	isReplaced bool
+	// neededAt, for late samples, is the end of the first lone window that has them.
+	neededAt sample.Time
 	// firstEnd is that of a storm's windows, or zero. While those close, a piece may end anywhere from least on.
 	firstEnd, least sample.Time
 }
@@ -126,6 +132,7 @@ type shipped struct {
 	open    sample.Spans  // Those of them that headquarters has saved.
 	// endedThrough is the last end of a window that has been watched for lateness.
 	endedThrough sample.Time
+	endingUntil  sample.Time // Until then, a lone window counts as ending.
 
 	seams []seam
 	// replacing is what was doubted, and is on its way again. A gap has waited for such a span since waitedSince.
@@ -175,10 +182,13 @@ type pull struct {
 	rank        int64
 	isCause     bool
 	message     []byte // Once it has gone to the link.
+	number      uint64 // That message's.
 	isGathering bool   // Its round has yet to go.
 	// edition is the least that the piece must have.
 	edition uint64
 	doubted bool
+	// isBlind says that it is doubted only because the Welcome has yet to come.
+	isBlind bool
 	// reclaimed is the part that an alert has since taken over. That one's pulls now answer for it.
 	reclaimed sample.Spans
 }
@@ -220,6 +230,7 @@ func (s *scheduler) setCuts(now sample.Time, cuts []*cut.Cut, groups func(*plan.
 	if s.hurryAt = 0; hasMoreLate || slices.ContainsFunc(oldJobs, func(j *job) bool { return j.isReplaced && j.isLate() }) {
 		s.reopen()
 	}
+	s.findNextStops()
 	s.sortJobs()
 }
 
@@ -236,6 +247,7 @@ func (s *scheduler) jobsOf(c *cut.Cut, now sample.Time, groups func(*plan.Part) 
 		jobs[i] = &job{Want: want, groups: groups(&want.Part)}
 	}
 	mostCauses := map[int]float64{} // By rule.
+	windows := loneWindows{}        // Late samples' crowds come after their rule's others.
 	for _, crowd := range slices.Backward(crowdsOf(jobs)) {
 		all, causes := s.samplesOf(crowd)
 		if rule := crowd[0].Rule; crowd[0].Edition == 0 {
@@ -250,6 +262,7 @@ func (s *scheduler) jobsOf(c *cut.Cut, now sample.Time, groups func(*plan.Part) 
 			if j.Weight >= cut.Heavy {
 				j.groups = acrossTurbines(j.groups)
 			}
+			windows.note(j)
 			j.rank = j.plainRank()
 			if j.Cause {
 				s.rankCauses(j, causes)
@@ -271,11 +284,14 @@ func (s *scheduler) jobsOf(c *cut.Cut, now sample.Time, groups func(*plan.Part) 
 	return jobs
 }
 
-func (j *job) plainRank() int64 { return int64(j.Span.To) + j.Weight*rankPerSample }
+// dueAt is when a picture comes to wait for the job.
+func (j *job) dueAt() sample.Time { return max(j.Span.To, j.neededAt) }
+
+func (j *job) plainRank() int64 { return int64(j.dueAt()) + j.Weight*rankPerSample }
 
 func (j *job) isLate() bool { return j.Edition != 0 }
 
-func (j *job) isOnTime(now sample.Time) bool { return now-j.Span.To <= 2*near }
+func (j *job) isOnTime(now sample.Time) bool { return now-j.dueAt() <= 2*near }
 
 // stops returns how far the job can ship at now, and when it can next ship further.
 func (j *job) stops(now sample.Time, linkBits float64) (stop, next sample.Time) {
@@ -306,7 +322,7 @@ func (j *job) stops(now sample.Time, linkBits float64) (stop, next sample.Time) 
 // class puts the end of a picture that is on time ahead of all bulk, with redundancy.
 // Related streams give that up while causes are held up.
 func (j *job) class(now sample.Time, givesWay bool) satlink.Class {
-	if j.ByHand || givesWay {
+	if j.ByHand || givesWay || j.neededAt-now > near {
 		return satlink.Bulk
 	}
 	isEnding := j.end()-j.stop <= near || j.isBunched && j.Span.To-j.stop <= bunchNear
@@ -383,7 +399,11 @@ func (s *scheduler) fill(j *job, now sample.Time, class satlink.Class, room func
 	}
 	for ; j.cursor < len(j.groups); j.cursor++ {
 		g := j.groups[j.cursor]
-		sh, due := s.group(g), s.unsent(g, s.due(j, g, now))
+		sh := s.group(g)
+		due, blindUntil := s.shippable(j, g, class, now)
+		if class == satlink.Tail && j.Weight < cut.Heavy && (j.isLone() || j.neededAt != 0) {
+			sh.endingUntil = now + near
+		}
 		if !j.ByHand {
 			sh.reclaim(due)
 			s.promoted = append(s.promoted, sh.promote(j, due, class)...)
@@ -395,7 +415,7 @@ func (s *scheduler) fill(j *job, now sample.Time, class satlink.Class, room func
 		if due = sh.ownPart(j, due, now); due.Empty() || sh.taken.Covers(due) {
 			continue
 		}
-		for _, hole := range sh.wanting(due) {
+		for _, hole := range sh.wanting(due, blindUntil) {
 			if j.least != 0 && hole.From > now {
 				break // It follows another job's pull, which may end sooner.
 			}
@@ -408,7 +428,10 @@ func (s *scheduler) fill(j *job, now sample.Time, class satlink.Class, room func
 				}
 				p := &pull{job: j, group: g, span: sample.Span{From: hole.From, To: hole.From + hole.Len()/pieces}, class: class, rank: j.rank, isCause: j.Cause}
 				p.edition, p.doubted = s.editionOf(g, p.span), sh.doubted.Covers(p.span)
-				if p.doubted && sh.awaitsEarlier(p) {
+				if p.span.To <= blindUntil && !p.doubted {
+					p.doubted, p.isBlind = true, true
+				}
+				if p.doubted && sh.awaitsEarlier(p) && !s.mayFollow(sh, p, now) {
 					// Headquarters may have these very samples now, and yet replace them by the piece that is on its way.
 					hole.From, sh.taken = p.span.To, sh.taken.Add(p.span)
 					s.retry(p, sample.Spans{p.span}, now+answerPause)
@@ -509,13 +532,17 @@ func (s *scheduler) refused(p *pull, piece *records.Piece, edition uint64, now s
 	s.retry(p, lost, askAgainAt(piece.Span, now))
 }
 
-// saved notes headquarters' acknowledgement of a piece.
-func (s *scheduler) saved(piece *records.Piece, edition uint64) {
-	sh := s.group(piece.Group)
-	if i := slices.Index(sh.unanswered, sentPiece{piece.Span, edition}); i >= 0 {
+func (s *scheduler) answered(sh *shipped, sent sentPiece) {
+	if i := slices.Index(sh.unanswered, sent); i >= 0 {
 		sh.unanswered = slices.Delete(sh.unanswered, i, i+1)
 		s.forgetArrived(sh)
 	}
+}
+
+// saved notes headquarters' acknowledgement of a piece.
+func (s *scheduler) saved(piece *records.Piece, edition uint64) {
+	sh := s.group(piece.Group)
+	s.answered(sh, sentPiece{piece.Span, edition})
 	outdated := s.outdated(piece, edition)
 	sh.forgetByHand(sample.Spans{piece.Span})
 	sh.closeSeams(piece.Filled(), edition)

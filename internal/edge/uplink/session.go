@@ -31,6 +31,7 @@ const (
 var (
 	errDeposed = errors.New("another edge machine leads now")
 	errStuck   = errors.New("headquarters acknowledges nothing")
+	errSkills  = errors.New("this machine of headquarters runs an earlier release than the last")
 )
 
 // session is one connection.
@@ -65,18 +66,22 @@ type session struct {
 	mu         sync.Mutex
 	scheduler  *scheduler // Nil until the Welcome, unless the session resumes another.
 	welcomedAt sample.Time
-	greeted    sample.Spans   // Hello.Wanted.
-	queued     int            // The bytes that waited for the link at the last status.
-	relayAt    sample.Time    // Of the latest Relay.
-	budgetAt   sample.Time    // Of the latest Budget.
-	settingsAt sample.Time    // Of the latest SentSettings.
-	asked      []records.Cut  // Those of its cuts that still want an answer.
-	relayed    map[string]int // State.Relayed, from no later than the scheduler's cuts.
-	doubts     []state.Doubt  // State.Doubts, likewise.
-	learnt     state.Command  // For the ledger.
-	// rounds are those that gather, if headquarters takesRounds.
-	rounds      map[roundKey]*round
-	takesRounds bool
+	greeted    sample.Spans        // Hello.Wanted.
+	queued     int                 // The bytes that waited for the link at the last status.
+	relayAt    sample.Time         // Of the latest Relay.
+	budgetAt   sample.Time         // Of the latest Budget.
+	settingsAt sample.Time         // Of the latest SentSettings.
+	asked      []records.Cut       // Those of its cuts that still want an answer.
+	relayed    map[string]int      // State.Relayed, from no later than the scheduler's cuts.
+	doubts     []state.Doubt       // State.Doubts, likewise.
+	learnt     state.Command       // For the ledger.
+	rounds     map[roundKey]*round // Those that gather.
+	// Until the Welcome, skills are those of the session before.
+	skills Skills
+	// isReopened says that cuts may end.
+	isReopened bool
+	overdue    map[records.AlertID]int // State.Overdue, as of the scheduler's updates.
+	words      map[records.AlertID]word
 }
 
 // cuts returns the open cuts, and a function that lists a part's groups.
@@ -91,6 +96,7 @@ func (u *Uplink) newSession(conn satlink.Conn, work *errgroup.Group) *session {
 	return &session{
 		Uplink: u, conn: conn, work: work, pump: make(chan struct{}, 1), learn: make(chan struct{}, 1),
 		notes: make(chan struct{}, 1), noted: map[records.AlertID]records.Alert{}, isDetour: u.hasJustScouted(), rounds: map[roundKey]*round{},
+		words:   map[records.AlertID]word{},
 		awaited: awaited{messages: map[uint64]unsaved{}}, sent: map[records.AlertID]int{}, shelves: map[string]sample.Time{},
 	}
 }
@@ -104,7 +110,7 @@ func (u *Uplink) serve(ctx context.Context, conn satlink.Conn, from *Briefing) e
 	w := &watched{Conn: conn}
 	s := u.newSession(w, work)
 	s.isSuccessor = from.Bits > 0
-	s.resume(from.Ends)
+	s.resume(from)
 	defer func() { *from = s.briefing(w.isCopying()) }()
 	if err := s.hello(); err != nil {
 		return err
@@ -121,7 +127,7 @@ func (u *Uplink) serve(ctx context.Context, conn satlink.Conn, from *Briefing) e
 func (s *session) hello() error {
 	said := s.recital()
 	runs := said.Config
-	hello := records.Hello{Release: records.Release, Config: runs.Version, Digest: runs.Digest, Unsealed: said.Seal.At == 0, Active: map[records.AlertID]int{}}
+	hello := records.Hello{Release: records.Release, Config: runs.Version, Digest: runs.Digest, Unsealed: said.Seal.At == 0, Active: map[records.AlertID]int{}, TakesEarly: true}
 	s.Farm.Read(func(state *state.State) {
 		hello.Wanted = wanted(state.CutList(), sample.Now()-greetsBack)
 		var lastSaved sample.Time

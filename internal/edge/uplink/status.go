@@ -127,6 +127,9 @@ func (s *session) settle(now sample.Time, unsealed, awaitSettling map[string]boo
 	if tidy {
 		s.scheduler.forget(stillWanted)
 	}
+	if !s.isReopened {
+		return nil
+	}
 	s.scheduler.awaitSettling = awaitSettling
 	if s.learnt.Settled = s.scheduler.settle(now, unsealed); len(s.learnt.Settled) > 0 {
 		chans.Signal(s.learn)

@@ -14,7 +14,8 @@ import (
 // update is what must cross before an outdated alert can have a complete record.
 type update struct {
 	state.Updated
-	unpaid int // Of its parts' debts.
+	debts  []*debt // Its parts'.
+	unpaid int     // Of those.
 }
 
 // debt is what one part still owes, of what the cuts wanted again at one moment. Each answer from headquarters
@@ -60,7 +61,7 @@ func (s *scheduler) setOutdated(alerts map[records.AlertID]state.Outdated, group
 				i, fresh[key], s.debts = len(fresh[key]), append(fresh[key], d), append(s.debts, d)
 			}
 			d := fresh[key][i]
-			d.updates, u.unpaid = append(d.updates, u), u.unpaid+1
+			d.updates, u.debts, u.unpaid = append(d.updates, u), append(u.debts, d), u.unpaid+1
 		}
 	}
 	s.debts = slices.DeleteFunc(s.debts, func(d *debt) bool {

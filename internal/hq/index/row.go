@@ -44,6 +44,21 @@ type Row struct {
 	Retold int `cbor:"66,keyasint,omitempty"`
 	// Course is as the farm last sent it, if the alert has one.
 	Course *records.Course `cbor:"162,keyasint,omitempty"`
+	// Checked is the farm's last records.Checked. To lose it only costs time.
+	Checked *Checked `cbor:"25,keyasint,omitempty"`
+}
+
+// Checked has the Rev of a records.Checked, and its message.
+type Checked struct {
+	_    struct{} `cbor:",toarray"`
+	Rev  int
+	Said records.Turn
+}
+
+// IsChecking reports whether the alert's late samples may have yet to come, given the number of its farm's latest connection.
+func (r *Row) IsChecking(connection uint64) bool {
+	isChecked := r.Checked != nil && r.Checked.Rev == r.Alert.Rev && r.Checked.Said.Connection == connection && !r.Recorded()
+	return r.Alert.Checking && !isChecked
 }
 
 // Revision is one saved record of an alert. Its number is its place in Row.Revisions, from 1.

@@ -26,7 +26,7 @@ func checksAll(a *records.Alert) bool { return a.Checking && a.ByHand != nil }
 func (job *job) awaitLateSamples(now sample.Time) {
 	row := job.row.Value
 	isFinal := row.Latest().State == records.Complete || job.standing <= lost
-	isChecking := row.Alert.Checking && (isFinal || row.Recorded()) || isFinal && (row.Undelivered || job.awaitsAnswer())
+	isChecking := row.IsChecking(job.connection(row.Alert.Farm)) && (isFinal || row.Recorded()) || isFinal && (row.Undelivered || job.awaitsAnswer())
 	if isChecking || row.Recorded() && job.heldSince != 0 && job.standing == unheard {
 		job.standing, job.heldSince = unheard, cmp.Or(job.heldSince, now)
 		return

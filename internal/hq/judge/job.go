@@ -29,6 +29,7 @@ type job struct {
 	// restated counts the changes to the alert that bear on its record: to its seals, value or standing.
 	restated   int
 	unanswered map[share]*records.Cut // Its judge's.
+	connection func(farm int) uint64  // The same.
 
 	busy     bool        // Its record is being written.
 	deriving sample.Time // Since when its steps are being recomputed, or zero.
@@ -81,7 +82,7 @@ func (j *judge) drop(old *job) {
 }
 
 func (j *judge) open(id records.AlertID, row index.Record[index.Row]) {
-	fresh := &job{id: id, row: row, saved: -1, unanswered: j.unanswered}
+	fresh := &job{id: id, row: row, saved: -1, unanswered: j.unanswered, connection: j.Connection}
 	if row.Value.Committed() {
 		var err error
 		if fresh.scope, err = j.Scope(&row.Value.Alert); err != nil {

@@ -30,6 +30,8 @@ type Config struct {
 	Scope   func(*records.Alert) (*assemble.Scope, error)
 	Explain assemble.Explain
 	Trends  func(farm int) trend.Source
+	// Connection returns the number of a farm's latest, as of the batches that have been applied.
+	Connection func(farm int) uint64
 	// Saving may add to a batch that saves records of these rows.
 	Saving func(*archive.Batch, []*index.Row)
 	// TakeSnapshot stores a request for a snapshot by hand, unless it is stored.

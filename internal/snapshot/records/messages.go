@@ -61,6 +61,10 @@ type Up struct {
 	Round *Round `cbor:"21,keyasint,omitempty"`
 	// Periods has a Period for each of Pieces.
 	Periods []sample.Time `cbor:"22,keyasint,omitempty"`
+	// After has a Check or Checked wait for the answers to some earlier messages. If one of those differs, so does this.
+	// It needs Welcome.KeepsOrder.
+	After   []uint64 `cbor:"24,keyasint,omitempty"`
+	Checked *Checked `cbor:"25,keyasint,omitempty"`
 
 	Upgrade *UpgradeUp `cbor:"171,keyasint,omitempty"`
 }
@@ -75,6 +79,17 @@ type Check struct {
 	Span   sample.Span
 	Digest uint64
 }
+
+// Checked says that headquarters has the late samples for which one Rev of an alert is Checking. It counts
+// only for a first record, and only until the connection is replaced or sends another of that alert.
+type Checked struct {
+	_     struct{} `cbor:",toarray"`
+	Alert AlertID
+	Rev   int // With NoRev, it only takes back an earlier one.
+}
+
+// NoRev is no alert's Rev.
+const NoRev = -1
 
 // Hello opens a connection. It replaces the farm's earlier one.
 type Hello struct {
@@ -100,6 +115,8 @@ type Hello struct {
 	Active map[AlertID]int `cbor:",omitempty"`
 	// ListsFollow says that Waiting and Active are long, and come apart, so that nothing waits for them.
 	ListsFollow bool `cbor:",omitempty"`
+	// TakesEarly says that the farm knows Welcome.IsEarly.
+	TakesEarly bool `cbor:",omitempty"`
 }
 
 // Lists are those of a Hello.
@@ -266,6 +283,8 @@ type Down struct {
 	// ByHand has the requests for snapshots that were made at headquarters, until the farm sends them back.
 	ByHand   []Alert   `cbor:"20,keyasint,omitempty"`
 	Holdings *Holdings `cbor:"21,keyasint,omitempty"`
+	// Reopened follows a Welcome that IsEarly.
+	Reopened bool `cbor:"22,keyasint,omitempty"`
 	// Recite asks for a Recital.
 	Recite bool `cbor:"30,keyasint,omitempty"`
 	// Former has the versions that raised those of Pending which are from before the farm's ledger.
@@ -295,6 +314,10 @@ type Welcome struct {
 	Seams []Seam `cbor:",omitempty"`
 	// Release is missing from a machine before 0.3.0, which would drop parts of a piece.
 	Release int `cbor:",omitempty"`
+	// KeepsOrder says that the machine knows Up.After, and makes no Check before it has all that was acknowledged.
+	KeepsOrder bool `cbor:",omitempty"`
+	// IsEarly says that it has yet to reopen the records which Have may change. The farm must end no cut until Down.Reopened.
+	IsEarly bool `cbor:",omitempty"`
 }
 
 // Holdings is a Welcome for other times.
