@@ -35,7 +35,7 @@ type block struct {
 	members map[*job]struct{}
 
 	groups []sample.Group
-	tracks []*assemble.Track // One for each of groups; nil for one with no pieces.
+	tracks []*assemble.Track // One for each of groups; nil for one with no pieces. A block that rests has no list (rest.go).
 	heard  int               // How many of groups, from the first, the farm has spoken of over common.
 
 	unread  []int // The tracks that must be read from the archive.
@@ -50,6 +50,7 @@ type block struct {
 	reads int
 	// deliveries counts the pieces that have brought samples.
 	deliveries int
+	pieceAt    sample.Time // When the last piece came.
 
 	changed    bool
 	stirred    bool        // A piece has come since refresh last looked.
@@ -97,7 +98,7 @@ func (b *block) standing(span sample.Span) standing {
 
 // fills reports whether every group has all its samples of a span.
 func (b *block) fills(span sample.Span) bool {
-	return !slices.ContainsFunc(b.tracks, func(t *assemble.Track) bool { return t == nil || !t.Fills(span) })
+	return !b.isResting() && !slices.ContainsFunc(b.tracks, func(t *assemble.Track) bool { return t == nil || !t.Fills(span) })
 }
 
 func (b *block) ready() bool { return !b.reading && len(b.unread) == 0 }
@@ -118,6 +119,7 @@ func (j *judge) doubt(b *block) {
 	if len(b.members) > 0 && b.ready() {
 		b.doubted, j.dirty[b] = true, struct{}{}
 		b.reread(func(t *assemble.Track) bool { return t != nil })
+		b.rouse()
 	}
 }
 
@@ -211,7 +213,8 @@ func (b *block) index(g sample.Group) int {
 
 func (j *judge) add(b *block, a arrival, summary *assemble.Summary) {
 	i := b.index(a.place.Group)
-	if b.tracks[i] == nil {
+	b.pieceAt = sample.Now()
+	if b.rouse(); b.tracks[i] == nil {
 		b.tracks[i] = &assemble.Track{}
 	}
 	if !b.tracks[i].Add(summary) && !slices.Contains(b.unread, i) {
@@ -237,7 +240,7 @@ func (b *block) stalled() bool {
 // refresh finds a block's flaws again, or first has its tracks read. It returns when it
 // should be called again, if it has put that off.
 func (j *judge) refresh(b *block, now sample.Time, crowd bool) sample.Time {
-	if b.ready() && b.mendAt != 0 && now >= b.mendAt {
+	if b.rouse(); b.ready() && b.mendAt != 0 && now >= b.mendAt {
 		b.mendAt = 0
 		b.reread(damaged)
 	}

@@ -56,6 +56,7 @@ type judge struct {
 	damaged   map[*block]struct{}  // Those with a mendAt.
 	touched   map[*job]struct{}    // Those to consider in this round.
 	next      sample.Time          // The earliest of the jobs' waking times, or before it.
+	restedAt  sample.Time
 
 	unanswered map[share]*records.Cut
 }
@@ -158,8 +159,10 @@ func (j *judge) round(now sample.Time) sample.Time {
 			putOff = min(putOff, again)
 		} else {
 			delete(j.dirty, b)
+			j.rest(b, now) // A new panel would otherwise hold the tracks of all that wait.
 		}
 	}
+	j.restAll(now)
 	if now >= j.next {
 		j.next = sample.Forever
 		for _, job := range j.jobs {
