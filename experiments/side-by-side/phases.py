@@ -5,6 +5,7 @@ STAT has a line a second: the time, and then the user, system, idle, disk and st
 """
 import json
 import math
+import os
 import re
 import sys
 from collections import defaultdict
@@ -48,19 +49,19 @@ def shares(folder: Path, stat: Path, begin: float, end: float) -> str:
 
 
 def lone_pictures(run: Json) -> str:
-    """Their median, 90% and last, how many took over 0.8 s, and the last fault before each of the slowest."""
+    """Their median, 90% and last, how many took over 0.8 s, and the rule and last fault of each of the SLOWEST."""
     lone = {rule["id"] for rule in run["rules"] if rule["class"] == "single"}
-    took: dict[str, tuple[float, float]] = {}
+    took: dict[str, tuple[float, float, int]] = {}
     for seen in run["feed"]:
         alert = seen["alert"]
         if alert["rule"] in lone and not seen.get("farm") and alert["state"] == "complete":
             end = seconds(alert["time"]) + 30
-            took.setdefault(alert["id"], (seconds(seen["at"]) - end, end))
-    times, slowest = [t for t, _ in took.values()], []
-    for time, end in sorted(took.values(), reverse=True)[:4]:
+            took.setdefault(alert["id"], (seconds(seen["at"]) - end, end, alert["rule"]))
+    times, slowest = [t for t, _, _ in took.values()], []
+    for time, end, rule in sorted(took.values(), reverse=True)[:int(os.environ.get("SLOWEST", 4))]:
         if before := [f for f in run.get("faults", []) if seconds(f["from"]) < end + time]:
             fault = max(before, key=lambda f: seconds(f["from"]))
-            slowest.append(f"{time:.2g}@{fault['type']}:{fault['nodes'][0].removeprefix('f1-')}{end - seconds(fault['from']):+.1f}")
+            slowest.append(f"{time:.2g}r{rule}@{fault['type']}:{fault['nodes'][0].removeprefix('f1-')}{end - seconds(fault['from']):+.1f}")
     return f"pictures {ranks(times, .5, .9, 1)} slow {sum(t > 0.8 for t in times)}/{len(times)} {' '.join(slowest)}"
 
 
