@@ -341,32 +341,41 @@ func (in *bodyReader) next() bool {
 	if Decodes != nil {
 		Decodes.Add(1)
 	}
-	tag, lastSensor := in.byte(), in.Sensor
-	if tag&tagNextSensor != 0 {
-		in.Sensor++
-	}
-	if tag&tagDetails != 0 {
-		in.Sensor = uint16(in.uvarint())
-		in.Offset = sample.Time(in.varint())
-		sender := in.uvarint()
-		in.Gateway, in.Traits, in.Source = uint32(sender), lastvalue.Traits(sender>>32), uint32(sender>>40)
-		in.Quality = sample.Quality(in.byte())
-		in.Mode, in.Session, in.Catalog, in.Guess, in.Status = Mode(in.byte()), 0, 0, 0, 0
-		if in.Quality&hasMore != 0 {
-			in.Quality &^= hasMore
-			reader, status := in.uvarint(), in.uvarint()
-			in.Session, in.Catalog, in.Guess, in.Status = uint16(reader), uint32(reader>>16)|uint32(status>>32), Guess(reader>>48), uint32(status)
-		}
+	tag, lastSensor := in.data[in.at], in.Sensor
+	in.at++
+	if in.Sensor += uint16(tag & tagNextSensor); tag&tagDetails != 0 {
+		in.readDetails()
 	}
 	newSensor := !in.begun || in.Sensor != lastSensor
-	in.begun = true
-	in.Time = in.times.guess(newSensor)
+	t := in.times.guess(newSensor)
 	if tag&tagTime != 0 {
-		in.Time += sample.Time(in.varint()) * in.unit
+		t += sample.Time(in.varint()) * in.unit
 	}
-	in.times.learn(in.Time, newSensor)
-	in.Value = in.value(tag)
+	in.times.learn(t, newSensor)
+	in.Time, in.begun = t, true
+	switch {
+	case tag&(tagFloat32|tagFloat64) == 0:
+		in.Value = decimal(in.varint(), tag>>placesShift)
+	case tag&tagFloat32 != 0:
+		in.Value = float64(math.Float32frombits(le.Uint32(in.take(4))))
+	default:
+		in.Value = math.Float64frombits(in.uint64())
+	}
 	return true
+}
+
+func (in *bodyReader) readDetails() {
+	in.Sensor = uint16(in.uvarint())
+	in.Offset = sample.Time(in.varint())
+	sender := in.uvarint()
+	in.Gateway, in.Traits, in.Source = uint32(sender), lastvalue.Traits(sender>>32), uint32(sender>>40)
+	in.Quality = sample.Quality(in.byte())
+	in.Mode, in.Session, in.Catalog, in.Guess, in.Status = Mode(in.byte()), 0, 0, 0, 0
+	if in.Quality&hasMore != 0 {
+		in.Quality &^= hasMore
+		reader, status := in.uvarint(), in.uvarint()
+		in.Session, in.Catalog, in.Guess, in.Status = uint16(reader), uint32(reader>>16)|uint32(status>>32), Guess(reader>>48), uint32(status)
+	}
 }
 
 // cursor reads bytes that an edge wrote and the log has checked.
@@ -425,14 +434,4 @@ func appendVarint(dst []byte, n int64) []byte {
 	word = word&0x007f007f007f007f | word<<1&0x7f007f007f007f00
 	le.PutUint64(dst[len(dst):len(dst)+8], word|moreBits&(1<<(8*size-8)-1))
 	return dst[:len(dst)+size]
-}
-
-func (c *cursor) value(tag byte) float64 {
-	switch {
-	case tag&tagFloat32 != 0:
-		return float64(math.Float32frombits(le.Uint32(c.take(4))))
-	case tag&tagFloat64 != 0:
-		return math.Float64frombits(c.uint64())
-	}
-	return decimal(c.varint(), tag>>placesShift)
 }
