@@ -32,6 +32,8 @@ type rest struct {
 	hollowFrom sample.Time
 	// asleepAt is zero unless it is asleep, and then how far its stages have come.
 	asleepAt sample.Time
+	// leaptFrom is the same, while it leaps over a backlog.
+	leaptFrom sample.Time
 	// watching is nil, or what it has watched since it fell asleep.
 	watching []watch
 }
@@ -139,7 +141,10 @@ func (r *Runner) takePushes(t *task) {
 		t.rouse()
 	}
 	deaf, stalled, someEarly := r.placed.Load().table.Deaf, r.stalls.has(t), false
-	leaps := !stalled && t.mayLeap()
+	leaps, leapsOn := t.mayLeap()
+	if leaps = leaps && !stalled; !leaps {
+		t.land()
+	}
 	for i := range t.channels {
 		in := &t.channels[i]
 		for _, stretch := range in.taken {
@@ -150,6 +155,11 @@ func (r *Runner) takePushes(t *task) {
 	}
 	if leaps {
 		t.leap()
+		if leapsOn && !t.hasMissedPushes() {
+			r.advance(t)
+			return
+		}
+		t.land()
 	}
 	r.advance(t)
 	for before := -sample.Forever; someEarly && t.front != nil && t.front.done > before; {
@@ -278,7 +288,7 @@ func (t *task) replayTapes(stages *stage.Task, from sample.Time) {
 // rouse wakes a task, if it rests.
 func (t *task) rouse() {
 	t.endSleep()
-	if t.rest != nil && t.rest.hollowFrom != 0 && len(t.condition().Steps) > 0 {
+	if t.land(); t.rest != nil && t.rest.hollowFrom != 0 && len(t.condition().Steps) > 0 {
 		t.front.guard.Do(t.fillWindows)
 	}
 	t.wakeReaders(false)

@@ -42,7 +42,7 @@ func (t *task) isAsleep() bool { return t.rest != nil && t.rest.asleepAt != 0 &&
 // tryToSleep needs all of a hollow task's input to be even, and to keep up.
 func (t *task) tryToSleep(now sample.Time) {
 	front := t.front
-	if t.rest.hollowFrom == 0 || front.done <= now-usualLag+sample.Second {
+	if t.rest.hollowFrom == 0 || t.rest.leaptFrom != 0 || front.done <= now-usualLag+sample.Second {
 		return
 	}
 	for i := range t.channels {

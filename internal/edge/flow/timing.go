@@ -19,7 +19,10 @@ func (r *run) noteTimings(g sample.Group, stretch *series.Stretch) {
 	if r.timings == nil {
 		r.timings = map[sample.Group]records.Caveats{}
 	}
-	r.timings[g] = list.Within(sample.Span{From: r.done - r.warmUp, To: sample.Forever})
+	for i := range list {
+		list[i].Span.From = max(list[i].Span.From, r.done-r.warmUp)
+	}
+	r.timings[g] = slices.DeleteFunc(list, func(c records.Caveat) bool { return c.Span.Empty() })
 }
 
 // timingOf returns the least trusted timing of the samples that raised an alert. A silence goes by the farm's own clock.

@@ -35,7 +35,7 @@ func (a *ahead) add(stretch *series.Stretch) {
 		for _, hole := range stretch.Holes {
 			joined.Holes = appendHole(joined.Holes, hole)
 		}
-		joined.Caveats = slices.Concat(joined.Caveats, stretch.Caveats).Joined()
+		joined.Caveats = slices.Clone(joined.Caveats).AddTimings(stretch.Caveats)
 		a.stretches[n-1] = &joined
 		return
 	}

@@ -163,14 +163,25 @@ func CaveatsIn(gaps []Gap) (list Caveats) {
 func (list Caveats) AddTimings(more Caveats) Caveats {
 	had := len(list)
 	for _, c := range more {
-		if c.Timing.IsDoubtful() || c.Unsure != "" {
-			list = append(list, Caveat{Span: c.Span, Unsure: c.Unsure, Since: c.Since, Timing: c.Timing, Lag: c.Lag})
+		if !c.Timing.IsDoubtful() && c.Unsure == "" {
+			continue
+		}
+		own := Caveat{Span: c.Span, Unsure: c.Unsure, Since: c.Since, Timing: c.Timing, Lag: c.Lag}
+		if len(list) == had && had > 0 && list[had-1].goesOnWith(&own) { // So it is all through a backlog.
+			list[had-1].take(&own)
+		} else {
+			list = append(list, own)
 		}
 	}
 	if len(list) == had {
 		return list
 	}
 	return list.Joined()
+}
+
+// goesOnWith reports whether another says the same of the same sensors, from some time in the caveat or at its end.
+func (c *Caveat) goesOnWith(other *Caveat) bool {
+	return c.First == other.First && c.Count == other.Count && c.Span.From <= other.Span.From && other.Span.From <= c.Span.To && compareWords(c, other) == 0
 }
 
 // AlertTiming is the least trusted timing of the samples that raised an alert. It is zero if none is doubtful.
