@@ -2,6 +2,7 @@ package keep
 
 import (
 	"context"
+	"math"
 	"slices"
 	"sync"
 	"time"
@@ -185,10 +186,19 @@ func (k *Keeper) answerRead(ctx context.Context, request readRequest) (readReply
 	return k.replyTo(&request), nil
 }
 
+// replyTo goes by the headers first, since the asker mostly has every entry, and their data may lie on the disk.
 func (k *Keeper) replyTo(request *readRequest) readReply {
 	q := request.Query
-	found := k.log.Read(q)
-	reply := readReply{Same: digestsOf(found.Entries, q.Kinds).sameAs(request.Have), Disk: k.disk(), Lost: found.Lost, Stops: k.stopsNear(q)}
+	first := q
+	if !q.Bare && len(request.Have) > 0 {
+		first.Bare, first.Unchecked, first.Stamped = true, true, true
+	}
+	found := k.log.Read(first)
+	reply := readReply{Same: digestsOf(found.Entries, q.Kinds).sameAs(request.Have), Disk: k.disk(), Stops: k.stopsNear(q)}
+	if first.Stamped {
+		found = k.readLacking(q, found, reply.Same)
+	}
+	reply.Lost = found.Lost
 	sent, size := found.Entries[:0], 0
 	for i := range found.Entries {
 		if e := &found.Entries[i]; !reply.Same.have(e) {
@@ -201,6 +211,22 @@ func (k *Keeper) replyTo(request *readRequest) readReply {
 		reply.Entries = sent[i].Append(reply.Entries)
 	}
 	return reply
+}
+
+// readLacking takes the stamped headers of a query's entries. It reads again, from the first of those that are not of some slots.
+func (k *Keeper) readLacking(q log.Query, headers log.Found, same slots) log.Found {
+	const none = math.MaxInt64
+	q.After = none
+	for i := range headers.Entries {
+		if !same.have(&headers.Entries[i]) {
+			q.After = min(q.After, headers.Stamps[i]-1)
+		}
+	}
+	found := log.Found{Lost: headers.Lost}
+	if q.After == none {
+		return found
+	}
+	return withNews(found, k.log.Read(q))
 }
 
 func appendParsed(entries []log.Entry, encoded []byte) []log.Entry {

@@ -17,6 +17,8 @@ type Query struct {
 	Arrived bool // Also the entries that arrived in the span, whatever their own.
 	// Heard, if set beside Arrived, takes that span's place for arrivals. The entries that are wanted for no more are abridged.
 	Heard *sample.Span `cbor:",omitempty"`
+	// ArrivedBy, if set, leaves out the entries with no flags that arrived later.
+	ArrivedBy sample.Time `cbor:",omitempty"`
 	// Bare leaves out the entries' data. That is still checked for damage, unless Unchecked is set too.
 	Bare      bool
 	Unchecked bool `cbor:",omitempty"`
@@ -152,7 +154,7 @@ func (r *reading) mayWant(s *segment, p *part) bool {
 // wants returns the kinds for which a record has something to say of the span.
 func (r *reading) wants(e *record) sample.Kinds {
 	switch {
-	case r.leavesOut(e.stamp, e.stamp), r.OnlyField && e.Form != Field:
+	case r.leavesOut(e.stamp, e.stamp), r.OnlyField && e.Form != Field, r.ArrivedBy != 0 && e.Arrived > r.ArrivedBy && e.Flags == 0:
 	case meet(e.extent(), r.Span), r.Arrived && r.arrivals().Has(e.Arrived):
 		return both(e.Kinds, r.Kinds)
 	case e.lasts() && e.Span.To <= r.Span.From:
@@ -163,8 +165,12 @@ func (r *reading) wants(e *record) sample.Kinds {
 
 func (r *reading) readSpan() error {
 	for _, v := range r.within {
-		if !r.Bare && r.Also == nil { // The one is to find damage, and the other wants only a few.
+		switch {
+		case r.Also != nil: // It wants only a few.
+		case !r.Bare:
 			r.log.warmUp(v, r.Kinds)
+		case r.Unchecked: // Otherwise it is to find damage.
+			r.log.warmHeaders(v)
 		}
 		err := r.log.open(v)
 		if errors.Is(err, errSifted) {
@@ -196,24 +202,33 @@ func (r *reading) readSpan() error {
 func (r *reading) take(v *view, wanted []sample.Kinds) {
 	v.isBare, v.isUnchecked = r.Bare, r.Bare && r.Unchecked
 	loaded, damaged := r.log.load(v, wanted)
-	r.abridge(loaded)
+	if !r.Bare {
+		r.abridge(loaded)
+	}
 	r.loaded = append(r.loaded, loaded)
 	r.damage.addDamage(v, damaged, r.carries)
 }
 
 // entries returns those that have been loaded. There can be thousands, so their list is made once.
 func (r *reading) entries() (entries []Entry) {
-	records, kinds := slices.Concat(r.loaded...), slices.Collect(r.Kinds.All())
-	entries = slices.Grow(entries, len(records))
-	for _, e := range records {
-		part := e.Entry
-		if r.Bare {
-			part.Data = nil
-		} else if len(kinds) == 1 {
-			part = e.only(kinds[0], r.Kinds)
-		}
-		if entries = append(entries, part); r.Stamped {
-			r.found.Stamps = append(r.found.Stamps, e.stamp)
+	count, kinds := 0, slices.Collect(r.Kinds.All())
+	for _, records := range r.loaded {
+		count += len(records)
+	}
+	if entries = slices.Grow(entries, count); r.Stamped {
+		r.found.Stamps = slices.Grow(r.found.Stamps, count)
+	}
+	for _, records := range r.loaded {
+		for _, e := range records {
+			entries = append(entries, e.Entry)
+			if part := &entries[len(entries)-1]; r.Bare {
+				part.Data = nil
+			} else if len(kinds) == 1 && e.sections != nil && e.Kinds != r.Kinds {
+				part.Kinds, part.Data = r.Kinds, e.dataOf(kinds[0])
+			}
+			if r.Stamped {
+				r.found.Stamps = append(r.found.Stamps, e.stamp)
+			}
 		}
 	}
 	return entries

@@ -12,24 +12,22 @@ type section struct {
 	from, to uint32
 }
 
-// only is Entry.Only for one kind. It finds the record's sections once, since a
+// dataOf returns the data of one kind, of a record that is held in memory. It finds the record's sections once, since a
 // cut of a whole turbine reads each of its kinds in turn, and it copies only if it must.
-func (r *record) only(kind sample.KindID, kinds sample.Kinds) Entry {
-	if r.sections == nil || r.Kinds == kinds {
-		return r.Entry
-	}
-	part := r.Entry
-	part.Kinds, part.Data = kinds, nil
-	for _, s := range r.findSections() {
+func (r *record) dataOf(kind sample.KindID) (data []byte) {
+	list := r.findSections()
+	first, _ := slices.BinarySearchFunc(list, kind, func(s section, kind sample.KindID) int { return int(s.kind) - int(kind) })
+	for _, s := range list[first:] {
 		switch {
 		case s.kind != kind:
-		case part.Data == nil:
-			part.Data = slices.Clip(r.Data[s.from:s.to])
+			return data
+		case data == nil:
+			data = r.Data[s.from:s.to:s.to]
 		default:
-			part.Data = append(part.Data, r.Data[s.from:s.to]...)
+			data = append(data, r.Data[s.from:s.to]...)
 		}
 	}
-	return part
+	return data
 }
 
 // ByKind is Sections, with those of one kind that lie side by side as one. Appending to any leaves the entry as it is.
@@ -50,16 +48,20 @@ func (e *Entry) ByKind(yield func(sample.KindID, []byte) bool) {
 	}
 }
 
+// findSections returns them by rising kind.
 func (r *record) findSections() []section {
 	if known := r.sections.Load(); known != nil {
 		return *known
 	}
-	var list []section
+	var room [64]section
+	list := room[:0]
 	var at uint32
 	for kind, data := range r.ByKind {
 		list = append(list, section{kind, at, at + uint32(len(data))})
 		at += uint32(len(data))
 	}
-	r.sections.Store(&list)
-	return list
+	kept := slices.Clone(list)
+	slices.SortStableFunc(kept, func(a, b section) int { return int(a.kind) - int(b.kind) })
+	r.sections.Store(&kept)
+	return kept
 }

@@ -16,6 +16,8 @@ const (
 	// A part is read whole for its warmAt'th reader. It is forgotten warmFor after its last.
 	warmAt, warmFor       = 3, 10 * time.Second
 	warmBytes, mostShares = 128 << 20, 8
+	// recordSize is about what a record takes beyond its encoding.
+	recordSize = 128
 )
 
 // warmParts is those that have lately been read from their files.
@@ -29,6 +31,7 @@ type warmPart struct {
 	readers int // Since a share was last begun.
 	usedAt  time.Time
 	shares  []*share
+	headers []*record // Of all its records, with no data, or nil.
 	size    int64
 }
 
@@ -65,18 +68,51 @@ func (l *Log) warmUp(v *view, kinds sample.Kinds) {
 	}
 }
 
+// warmHeaders gives a view records that may have no data. Each of a lane's channels has the other edges look at those.
+func (l *Log) warmHeaders(v *view) {
+	if v.records != nil {
+		return
+	}
+	all := &l.warm
+	all.mu.Lock()
+	w := all.use(v.part)
+	headers := w.headers
+	if all.mu.Unlock(); headers == nil {
+		own := &view{segment: v.segment, part: v.part}
+		if l.open(own) != nil {
+			return
+		}
+		own.close()
+		headers = own.records
+		all.mu.Lock()
+		if w.headers == nil {
+			w.headers = headers
+			all.grow(v.part, w, headers)
+		}
+		all.mu.Unlock()
+	}
+	v.records = headers
+}
+
+// use needs all.mu held.
+func (all *warmParts) use(p *part) *warmPart {
+	if all.byPart == nil {
+		all.byPart = map[*part]*warmPart{}
+	}
+	w := all.byPart[p]
+	if w == nil {
+		w = new(warmPart)
+		all.byPart[p] = w
+	}
+	w.usedAt = time.Now()
+	return w
+}
+
 // next returns a part's share that follows some, or a new one that the caller must load, or nil if it is too soon for that.
 func (all *warmParts) next(p *part, tried int) (w *warmPart, s *share, mustLoad bool) {
 	all.mu.Lock()
 	defer all.mu.Unlock()
-	if all.byPart == nil {
-		all.byPart = map[*part]*warmPart{}
-	}
-	if w = all.byPart[p]; w == nil {
-		w = new(warmPart)
-		all.byPart[p] = w
-	}
-	if w.usedAt = time.Now(); tried < len(w.shares) {
+	if w = all.use(p); tried < len(w.shares) {
 		return w, w.shares[tried], false
 	}
 	if w.readers++; w.readers < warmAt || len(w.shares) == mostShares {
@@ -118,15 +154,21 @@ func (l *Log) readWhole(s *segment, p *part, kinds sample.Kinds) (sample.Kinds, 
 	return p.Kinds.Minus(others), loaded
 }
 
-// keep ends a share's loading, and makes room for it by forgetting those that have gone unused for longest.
+// keep ends a share's loading.
 func (all *warmParts) keep(p *part, w *warmPart, s *share) {
-	size := int64(0)
-	for _, r := range s.records {
-		size += r.size()
-	}
 	all.mu.Lock()
 	defer all.mu.Unlock()
 	defer close(s.loaded)
+	all.grow(p, w, s.records)
+}
+
+// grow counts some more of a part's records, and makes room for them by forgetting those that have gone unused for longest.
+// The caller holds all.mu.
+func (all *warmParts) grow(p *part, w *warmPart, more []*record) {
+	size := int64(0)
+	for _, r := range more {
+		size += recordSize + r.size() + int64(len(r.bundles))
+	}
 	if all.byPart[p] == w {
 		w.size, all.size = w.size+size, all.size+size
 	}

@@ -66,6 +66,11 @@ func TestALanesPastIsReadFromTheDiskAboutOnce(t *testing.T) {
 			if times := float64(read.Load()) / float64(count*len(entries[0].Data)); times < 0.5 || times > 3.5 {
 				t.Errorf("of %d entries, each byte was read %.1f times", count, times)
 			}
+			headers := Query{Turbine: 1, Kinds: all, Span: always, Bare: true, Unchecked: true}
+			r.Read(headers)
+			if read.Store(0); len(r.Read(headers).Entries) != count || read.Load() != 0 {
+				t.Errorf("a second look at their headers has read %d bytes", read.Load())
+			}
 			time.Sleep(2 * warmFor)
 			r.warm.mu.Lock()
 			defer r.warm.mu.Unlock()
