@@ -13,6 +13,7 @@ import (
 	"github.com/windsnap/windsnap/internal/edge/series"
 	"github.com/windsnap/windsnap/internal/edge/source"
 	"github.com/windsnap/windsnap/internal/edge/state"
+	"github.com/windsnap/windsnap/internal/rule/plan"
 	"github.com/windsnap/windsnap/internal/rule/stage"
 	"github.com/windsnap/windsnap/internal/sample"
 )
@@ -119,7 +120,7 @@ func (r *Runner) join(t *task, span sample.Span) *ride {
 			continue
 		}
 		id := t.channelOf(g)
-		if all.byChannel[id] == nil {
+		if id.isSparse = t.needsOnlyPauses() && !t.catalog.Kinds[g.Kind].OnChange; all.byChannel[id] == nil {
 			all.byChannel[id] = new(pass)
 		}
 		p := all.byChannel[id]
@@ -130,6 +131,13 @@ func (r *Runner) join(t *task, span sample.Span) *ride {
 		p.riders = append(p.riders, own.riders[i])
 	}
 	return own
+}
+
+// needsOnlyPauses reports whether nothing but the long pauses in a task's hearings can bear on its alerts.
+func (s *spec) needsOnlyPauses() bool {
+	c := s.condition()
+	isBrief := func(test plan.Test) bool { return c.QuietFor(&test) < 2*series.SparseStep }
+	return s.testsOnlySilence() && len(c.Steps) == 0 && !slices.ContainsFunc(c.Tests, isBrief)
 }
 
 // leave ends it. The task's next runs take no older leg, which might lack what this one has found. The caller holds t.mu.
@@ -264,11 +272,14 @@ func (r *Runner) fetchLeg(ctx context.Context, p *pass, id channelID, l *leg, se
 	// Once begun it goes first in its class, since nothing could hurry it at another edge.
 	ctx = sched.By(ctx, sched.NeedOf(ctx).Class, time.Unix(0, 0))
 	stretch, err := series.Stretch{}, source.ErrNotYet
+	if id.isSparse {
+		ctx = source.ForHearings(ctx)
+	}
 	if isWanted { // This has at least what the tasks had been told of when the leg got its number.
 		stretch, err = r.farm.Fetch(ctx, id.Group, asked, id.forSilence, r.listed.Load())
 	}
 	values := stage.NoValues()
-	if err == nil && len(stretch.Runs) > 0 {
+	if err == nil && len(stretch.Runs) > 0 && !id.forSilence { // No range of values shows a test of silence to be calm.
 		sched.Do(ctx, func() {
 			survey := stage.NewSurvey(sensors, asked.From)
 			values = survey.Take(stretch.Runs, stretch.Span.To)

@@ -32,6 +32,8 @@ type channelID struct {
 	prefix stage.PrefixID
 	// forSilence says that its readers test silence.
 	forSilence bool
+	// isSparse says, of a pass, that its readers need no more than source.ForHearings gives.
+	isSparse bool
 }
 
 func channelOf(p *source.Push) channelID {

@@ -19,12 +19,13 @@ import (
 var ErrNotYet = errors.New("the source stage has not got that far")
 
 type fetchRequest struct {
-	_          struct{} `cbor:",toarray"`
-	Group      sample.Group
-	Span       sample.Span
-	Heard      bool
-	Seen       uint64
-	ForRecords bool
+	_     struct{} `cbor:",toarray"`
+	Group sample.Group
+	Span  sample.Span
+	Heard bool
+	Seen  uint64
+	// IsForFew is ForRecords or, with Heard, ForHearings. Release 0.6.0 gives all of a periodic kind either way.
+	IsForFew bool
 }
 
 // Fetch returns a span of a group's channel, or as much of its start as the channel has brought, which may be none.
@@ -39,7 +40,7 @@ func (s *Stages) Fetch(ctx context.Context, g sample.Group, span sample.Span, he
 	if ctx.Err() != nil {
 		return series.Stretch{}, ctx.Err()
 	}
-	return s.fetch.Call(ctx, primary, fetchRequest{Group: g, Span: span, Heard: heard, Seen: seen, ForRecords: isForRecords(ctx)})
+	return s.fetch.Call(ctx, primary, fetchRequest{Group: g, Span: span, Heard: heard, Seen: seen, IsForFew: isForRecords(ctx) || heard && isForHearings(ctx)})
 }
 
 func (s *Stages) primary(g sample.Group) string {
@@ -50,7 +51,7 @@ func (s *Stages) primary(g sample.Group) string {
 }
 
 func (s *Stages) answerFetch(ctx context.Context, request fetchRequest) (series.Stretch, error) {
-	if request.ForRecords {
+	if request.IsForFew && !request.Heard {
 		ctx = ForRecords(ctx)
 	}
 	s.feedFor(ctx, request.Group, request.Span.To)
@@ -76,7 +77,12 @@ func (s *Stages) answerFetch(ctx context.Context, request fetchRequest) (series.
 	case span.Empty():
 		return series.Stretch{Span: span}, nil
 	}
-	stretch := c.read(ctx, span, request.Heard)
+	var stretch series.Stretch
+	if request.IsForFew && request.Heard && !c.shape.OnChange {
+		stretch = c.readHearings(ctx, span)
+	} else {
+		stretch = c.read(ctx, span, request.Heard)
+	}
 	c.lock()
 	defer c.unlock()
 	return *c.forTasks(&stretch), nil
@@ -143,7 +149,7 @@ func (c *channel) read(ctx context.Context, span sample.Span, heard bool) series
 	}
 	var had *found
 	if heard {
-		had = c.heardEntries(ctx, span)
+		had = c.heardEntries(ctx, span, 0)
 	} else {
 		had = c.entries(ctx, span, false)
 	}

@@ -1,12 +1,15 @@
 package source_test
 
 import (
+	"slices"
 	"sync/atomic"
 	"testing"
+	"time"
 
 	"github.com/windsnap/windsnap/internal/edge/edgetest"
 	"github.com/windsnap/windsnap/internal/edge/log"
 	"github.com/windsnap/windsnap/internal/edge/series"
+	"github.com/windsnap/windsnap/internal/edge/source"
 	"github.com/windsnap/windsnap/internal/sample"
 )
 
@@ -46,6 +49,40 @@ func TestAFetchOfHearingsHoldsNoMoreOfABacklogThatCameTenTimesAsFast(t *testing.
 		}
 		if slow, fast := cost(4), cost(40); fast > slow {
 			t.Errorf("form %d: it reads %d bytes, and then %d", form, slow, fast)
+		}
+	}
+}
+
+func TestAFetchForHearingsReadsNothingOfABacklogThatCameAfterIt(t *testing.T) {
+	log.BytesRead = new(atomic.Int64)
+	defer func() { log.BytesRead = nil }()
+	for _, form := range []log.Form{log.Field, log.Batch} {
+		cost := func(outage sample.Time) (bytes int64) {
+			story(t, func(f *farm) {
+				f.SetRule("read nacelle temp | alert if silent for 10s")
+				f.route(edges...)
+				send := func(span sample.Span) {
+					f.keep("c", map[log.Form]log.Entry{log.Field: backlogOf(span), log.Batch: edgetest.Batch(1, span)}[form])
+				}
+				for at := f.at(0); at < f.at(5); at += edgetest.Period {
+					time.Sleep(time.Duration(at + edgetest.Period - sample.Now()))
+					send(sample.Span{From: at, To: at + edgetest.Period})
+				}
+				f.runUntil(5 + outage)
+				send(f.span(5, 5+outage))
+				f.runUntil(10 + outage)
+				span, before := f.span(0, 4+outage), log.BytesRead.Load()
+				got, err := f.stages["c"].Fetch(source.ForHearings(f.t.Context()), nacelle, span, true, f.lateAt())
+				bytes = log.BytesRead.Load() - before
+				all, _ := f.stages["c"].Fetch(f.t.Context(), nacelle, span, true, f.lateAt())
+				if want := edgetest.Times(series.Sparse(all.Hearings())); err != nil || len(want) == 0 || !slices.Equal(edgetest.Times(got.Hearings()), want) {
+					t.Errorf("it was heard at %v, want %v: %v", edgetest.Times(got.Hearings()), want, err)
+				}
+			})
+			return bytes
+		}
+		if short, long := cost(20), cost(200); long > short {
+			t.Errorf("form %d: it reads %d bytes, and then %d", form, short, long)
 		}
 	}
 }

@@ -15,3 +15,15 @@ func ForRecords(ctx context.Context) context.Context {
 func isForRecords(ctx context.Context) bool {
 	return ctx.Value(forRecordsKey{}) != nil
 }
+
+type forHearingsKey struct{}
+
+// ForHearings says that the hearings of a periodic kind that are fetched under a context only have to show each
+// pause of over series.SparseStep, and where the farm was deaf. The stretch may then lack any late sample, and most others.
+func ForHearings(ctx context.Context) context.Context {
+	return context.WithValue(ctx, forHearingsKey{}, true)
+}
+
+func isForHearings(ctx context.Context) bool {
+	return ctx.Value(forHearingsKey{}) != nil
+}

@@ -48,13 +48,14 @@ func (c *channel) awaitSeenAside(ctx context.Context, index uint64) (hasSeen boo
 }
 
 // heardEntries is entries, for a read with hearings. Of a periodic kind's that lie elsewhere, it has only what those need.
-func (c *channel) heardEntries(ctx context.Context, span sample.Span) *found {
+// arrivedBy is the query's.
+func (c *channel) heardEntries(ctx context.Context, span sample.Span, arrivedBy sample.Time) *found {
 	if c.shape.OnChange {
 		return c.entries(ctx, span, true)
 	}
 	query := log.Query{
 		Turbine: c.group.Turbine, Kinds: sample.KindsOf(c.group.Kind), Span: c.around(span), InTurn: true,
-		Arrived: true, Heard: new(series.Arrivals(span)),
+		Arrived: true, Heard: new(series.Arrivals(span)), ArrivedBy: arrivedBy,
 	}
 	return c.ask(ctx, query, span)
 }
