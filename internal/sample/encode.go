@@ -121,21 +121,26 @@ func ByKind(data []byte) iter.Seq2[KindID, []byte] {
 
 // RunSize returns that of the first of some encoded runs that were checked on their way in. It can't be a Frame.
 func RunSize(data []byte) int {
-	flags, sensors, rows := le.Uint16(data[6:]), int(le.Uint16(data[4:])), int(le.Uint32(data[8:]))
+	rows, time, values, quality := RowSizes(data)
+	return HeaderSize + rows*(time+values+quality)
+}
+
+// RowSizes takes the start of such a run's header. It returns how many rows that has, and the size of each one's parts.
+func RowSizes(header []byte) (rows, time, values, quality int) {
+	flags, sensors := le.Uint16(header[6:]), int(le.Uint16(header[4:]))
 	if flags >= flagQuality<<1 {
 		panic(ErrMalformed)
 	}
-	row := 4 * sensors
-	if flags&flagWide != 0 {
-		row *= 2
+	if values = 4 * sensors; flags&flagWide != 0 {
+		values *= 2
 	}
 	if flags&flagTimes != 0 {
-		row += 8
+		time = 8
 	}
 	if flags&flagQuality != 0 {
-		row += sensors
+		quality = sensors
 	}
-	return HeaderSize + rows*row
+	return int(le.Uint32(header[8:])), time, values, quality
 }
 
 // Builder concatenates runs, joining each to the one before where it continues it.

@@ -108,35 +108,31 @@ func putGroup(out *[groupRoom]byte, low, high uint64) int {
 
 // unsqueeze appends the runs of some kinds that squeeze was given, in one call or several. A checksum has vouched for the bytes.
 func unsqueeze(dst, squeezed []byte, wants func(sample.KindID) bool) []byte {
-	var before header
+	var head [sample.HeaderSize]byte
 	for len(squeezed) > 0 {
 		mask := squeezed[0]
 		size, n := binary.Uvarint(squeezed[1:])
 		if squeezed = squeezed[1+n:]; mask&afresh != 0 {
-			before = header{}
+			clear(head[:])
 		}
-		start := len(dst)
-		for i := range before {
-			if mask&(1<<i) != 0 {
-				difference, n := binary.Varint(squeezed)
-				before[i], squeezed = before[i]+uint64(difference), squeezed[n:]
-			}
-			dst = le.AppendUint64(dst, before[i])
+		for changed := mask &^ afresh; changed != 0; changed &= changed - 1 {
+			word := head[8*bits.TrailingZeros8(changed):]
+			difference, n := binary.Varint(squeezed)
+			le.PutUint64(word, le.Uint64(word)+uint64(difference))
+			squeezed = squeezed[n:]
 		}
-		dst = slices.Grow(dst, int(size))[:start+int(size)]
-		var r sample.Run
-		run := dst[start:]
-		_, _ = r.Parse(run) // Its slices are then the places to fill.
-		values, width := sample.HeaderSize+len(r.Times), r.Width()
-		if !wants(r.Kind) {
-			row := r.Sensors * width
-			dst, squeezed = dst[:start], skipWords(skipWords(squeezed[len(r.Times):], row/4), (len(r.Values)-row)/4)[len(r.Quality):]
+		rows, time, row, quality := sample.RowSizes(head[:])
+		if !wants(sample.KindID(le.Uint16(head[:]))) {
+			squeezed = skipWords(skipWords(squeezed[rows*time:], row/4), (rows-1)*row/4)[rows*quality:]
 			continue
 		}
-		squeezed = squeezed[copy(r.Times, squeezed):]
-		squeezed = unsqueezeWords(run[values-width:values+r.Sensors*width], squeezed, width)
-		squeezed = unsqueezeWords(r.Values, squeezed, r.Sensors*width)
-		squeezed = squeezed[copy(r.Quality, squeezed):]
+		start := len(dst)
+		dst = append(slices.Grow(dst, int(size)), head[:]...)[:start+int(size)]
+		run, values, width := dst[start:], sample.HeaderSize+rows*time, row/int(le.Uint16(head[4:]))
+		squeezed = squeezed[copy(run[sample.HeaderSize:values], squeezed):]
+		squeezed = unsqueezeWords(run[values-width:values+row], squeezed, width)
+		squeezed = unsqueezeWords(run[values:values+rows*row], squeezed, row)
+		squeezed = squeezed[copy(run[values+rows*row:], squeezed):]
 	}
 	return dst
 }

@@ -20,6 +20,8 @@ var errSifted = errors.New("the block has been sifted")
 type view struct {
 	// Its reader may want no data, or not even to know whether that is damaged.
 	isBare, isUnchecked bool
+	// isWarm says that it is loading a share, or has one's records. The batches of those are still squeezed.
+	isWarm bool
 
 	segment *segment
 	part    *part
@@ -106,6 +108,8 @@ func (l *Log) load(v *view, wanted []sample.Kinds) (loaded []*record, damaged []
 		l.loadChunks(v, wanted, data, damaged)
 		l.loadBundles(v, wanted, data, damaged)
 	}
+	var copies []record // Side by side, since each read goes through them.
+	var runs []byte
 	for row, r := range v.records {
 		kinds := wanted[row]
 		if damaged != nil && damaged[row] != "" {
@@ -115,13 +119,35 @@ func (l *Log) load(v *view, wanted []sample.Kinds) (loaded []*record, damaged []
 		if kinds == "" {
 			continue
 		}
-		if v.file != nil {
-			r = &record{stamp: r.stamp, Entry: r.Entry}
-			r.Kinds, r.Data = kinds, data[row]
+		if loaded == nil {
+			loaded = make([]*record, 0, countWanted(wanted[row:]))
 		}
-		loaded = append(loaded, r)
+		if v.file == nil && (!v.isWarm || r.Form != Batch) {
+			loaded = append(loaded, r)
+			continue
+		}
+		own := r.Entry
+		if own.Kinds = kinds; v.file != nil {
+			own.Data = data[row]
+		} else {
+			runs = r.appendUnsqueezed(runs[:0], kinds)
+			own.Data = append([]byte(nil), runs...)
+		}
+		copies = append(slices.Grow(copies, cap(loaded)-len(loaded)), record{stamp: r.stamp, Entry: own})
+		if loaded = append(loaded, &copies[len(copies)-1]); v.isWarm && v.file != nil {
+			copies[len(copies)-1].bundles = r.bundles
+		}
 	}
 	return loaded, damaged
+}
+
+func countWanted(wanted []sample.Kinds) (count int) {
+	for _, kinds := range wanted {
+		if kinds != "" {
+			count++
+		}
+	}
+	return count
 }
 
 func (l *Log) loadChunks(v *view, wanted []sample.Kinds, data [][]byte, damaged []sample.Kinds) {
@@ -171,7 +197,7 @@ func (l *Log) loadBundles(v *view, wanted []sample.Kinds, data [][]byte, damaged
 			return
 		}
 		e := Entry{Form: v.records[b.row].Form, Data: content}
-		if e.Form == Batch {
+		if e.Form == Batch && !v.isWarm {
 			runs = unsqueeze(runs[:0], content, wanted[b.row].Has)
 			e.Data = runs
 		}

@@ -11,6 +11,7 @@ import (
 
 // A tail file has a turbine's kinds side by side, so to read one of them costs a good part of reading all. After a restart,
 // or for a picture of the past, all of a lane's channels ask for the same parts. Those are then read once, and kept a while.
+// Batches stay squeezed there. Where each sensor has its own run, they would take six times the room.
 
 const (
 	// A part is read whole for its warmAt'th reader. It is forgotten warmFor after its last.
@@ -59,7 +60,7 @@ func (l *Log) warmUp(v *view, kinds sample.Kinds) {
 			l.warm.keep(v.part, w, s)
 		}
 		if <-s.loaded; holds(s.kinds, kinds) {
-			v.records = s.records
+			v.records, v.isWarm = s.records, true
 			return
 		}
 		if mustLoad {
@@ -125,7 +126,7 @@ func (all *warmParts) next(p *part, tried int) (w *warmPart, s *share, mustLoad 
 
 // readWhole returns a part's records that speak for some kinds or for any that go with those, and all the kinds for which no other does. It returns none unless it can read them all.
 func (l *Log) readWhole(s *segment, p *part, kinds sample.Kinds) (sample.Kinds, []*record) {
-	v := &view{segment: s, part: p}
+	v := &view{segment: s, part: p, isWarm: true}
 	if l.open(v) != nil {
 		return "", nil
 	}
@@ -149,9 +150,25 @@ func (l *Log) readWhole(s *segment, p *part, kinds sample.Kinds) (sample.Kinds, 
 		return "", nil
 	}
 	for _, r := range loaded {
-		r.sections = new(atomic.Pointer[[]section])
+		if r.Form == Field {
+			r.sections = new(atomic.Pointer[[]section])
+		}
 	}
 	return p.Kinds.Minus(others), loaded
+}
+
+// appendUnsqueezed appends the runs of some kinds of a share's batch.
+func (r *record) appendUnsqueezed(runs []byte, kinds sample.Kinds) []byte {
+	rest := r.Data
+	for b := range bundlesOf(r) {
+		if b.meets(kinds) {
+			runs = unsqueeze(runs, rest[:b.Size], kinds.Has)
+		}
+		if b.meets(r.Kinds) {
+			rest = rest[b.Size:]
+		}
+	}
+	return runs
 }
 
 // keep ends a share's loading.

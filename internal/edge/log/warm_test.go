@@ -80,3 +80,35 @@ func TestALanesPastIsReadFromTheDiskAboutOnce(t *testing.T) {
 		})
 	}
 }
+
+func TestBatchesThatAreKeptForALanesReadsStaySqueezed(t *testing.T) {
+	const kinds, sensors = 20, 30
+	for _, count := range []int{100, 1000} {
+		inBubble(t, 256<<20, 64<<20, func(r *rig) {
+			var entries []Entry
+			for range count {
+				e := r.entry(Batch, 0, 1, "", sample.Span{From: sample.Now() - 100*sample.Millisecond, To: sample.Now()})
+				for i := range kinds * sensors {
+					run := sample.Run{Kind: sample.KindID(i / sensors), First: i % sensors, Sensors: 1, Count: 1, Start: e.Span.To - sample.Time(i)}
+					run.Values = le.AppendUint32(nil, uint32(r.made)+uint32(i))
+					e.Kinds, e.Data = e.Kinds.Or(sample.KindsOf(run.Kind)), run.Append(e.Data)
+				}
+				r.put(e)
+				entries = append(entries, e)
+				time.Sleep(100 * time.Millisecond)
+			}
+			time.Sleep(2 * time.Minute)
+			for kind := range sample.KindID(kinds) {
+				found := r.Read(Query{Turbine: 1, Kinds: sample.KindsOf(kind, kind+2), Span: always}).Entries
+				if len(found) != count || !has(found, entries[count/2], kind) {
+					t.Fatalf("it has %d entries of kind %d", len(found), kind)
+				}
+			}
+			r.warm.mu.Lock()
+			defer r.warm.mu.Unlock()
+			if all := int64(count * len(entries[0].Data)); r.warm.size == 0 || r.warm.size > all/3 {
+				t.Errorf("it keeps %d bytes of %d", r.warm.size, all)
+			}
+		})
+	}
+}
