@@ -10,10 +10,10 @@ import (
 	"runtime"
 
 	"github.com/KimMachineGun/automemlimit/memlimit"
-	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/windsnap/windsnap/internal/base/crowd"
 	"github.com/windsnap/windsnap/internal/base/datadir"
+	"github.com/windsnap/windsnap/internal/base/durable"
 	"github.com/windsnap/windsnap/internal/base/setback"
 	"github.com/windsnap/windsnap/internal/base/settings"
 	"github.com/windsnap/windsnap/internal/base/version"
@@ -76,7 +76,7 @@ func runOnce(ctx context.Context, set settings.Edge, programs *program.Store, lo
 	}
 	guard := enrol.Guard{Creds: creds}
 	e, err := Start(Options{
-		Settings: set, FS: vfs.Default, Net: guard.Network(network), Ingest: gateways, Creds: creds, Log: log, Process: logbook.Files, Programs: programs,
+		Settings: set, FS: durable.Disk, Net: guard.Network(network), Ingest: gateways, Creds: creds, Log: log, Process: logbook.Files, Programs: programs,
 		Cores: runtime.GOMAXPROCS(0), MemoryLimit: int64(memory), Scheduler: sched.New(runtime.GOMAXPROCS(0), crowd.Wait), Used: crowd.Used,
 		Dial: func(ctx context.Context, addr string, opts satlink.Options) (satlink.Conn, error) {
 			return guard.Link(satlink.Dial(ctx, addr, creds, opts))

@@ -10,6 +10,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"github.com/windsnap/windsnap/internal/base/durable"
 	"github.com/windsnap/windsnap/internal/testbed/power"
 )
 
@@ -24,8 +25,8 @@ func FitPowerSwitch() {
 	if os.Getenv(powerVariable) == "" {
 		return
 	}
-	disk := power.Wrap(vfs.Default)
-	vfs.Default = disk
+	disk := power.Wrap(durable.Disk)
+	vfs.Default, durable.Disk = disk, disk
 	go func() {
 		if _, err := io.ReadFull(os.Stdin, make([]byte, 1)); err != nil {
 			return // The launcher is gone, and so this process ends anyway.
