@@ -9,10 +9,11 @@
 //
 //  1. A connection is behind when its samples, or its oldest unanswered message, are over 2 s old. It then takes turns at its
 //     edge's gate (gate.go), on every protocol, for an equal share of bytes.
-//  2. The gate lets in one helping: what the farm has lately worked off in 200 ms, and at least 128 kB for each processor. An
-//     entry counts for 512 bytes more than its size. The next goes when every edge has answered a call that waited behind those
-//     entries, and behind its tasks' input (edge/mesh/backlogs.go). So live samples and the ledger find at most one helping of
-//     each edge in front of them. MQTT at QoS 0 has no answer to hold back. So only about 150 kB of it can arrive ahead of the
+//  2. The gate has room for what the farm has lately worked off in 200 ms, and at least 64 kB for each processor. An entry counts
+//     for 512 bytes more than its size. It leaves that room when every edge has answered a call that waited behind it, and behind
+//     its tasks' input (edge/mesh/backlogs.go). Several such calls are under way at once, so nobody waits for one while there is
+//     room. Live samples and the ledger find at most one room's worth of each edge in front of them.
+//     MQTT at QoS 0 has no answer to hold back. So only about 150 kB of it can arrive ahead of the
 //     decoder, and that goes without a turn once it may be 0.7 s old (edge/ingest/mqtt/unread.go).
 //  3. Edges tell one another which turbines and kinds they have yet to read, and from when. Frontiers wait for those, since a
 //     sample behind a frontier costs about twice as much (edge/source/unread.go). A group that a rule of silence or one across
@@ -24,7 +25,8 @@
 //     (edge/mesh/brokenoff.go).
 //  5. An edge that has far more of the backlogs than its fellows asks some of their gateways to go to those (spread.go).
 //  6. An edge owes answers when the farm takes over a second to work off what it has sent, with backlogs among that.
-//     New connections then come in one at a time, on every protocol, each when the farm has worked off all that went before (door.go).
+//     New connections then come in one at a time, each when the farm has worked off all that went before, or the last has
+//     turned out to be live (door.go). On line protocol, a new connection's first write takes a turn at the gate instead.
 //
 // While it has two disks, an edge reads a batch gateway no further than 512 kB beyond its
 // acknowledgements, or up to 10 s of samples if the disks are slow. After each answer to a recall

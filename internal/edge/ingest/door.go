@@ -12,6 +12,7 @@ import (
 // A gateway that has no answer in time connects again, and sends the same once more. Some of that can't wait for a turn at the gate.
 // If each new connection were served at once, late answers would make the work that keeps them late. So while the edge owes answers,
 // new connections come in one at a time, each when the farm has worked off all that went before. The later it is, the fewer it takes on.
+// One that begins with live samples has sent nothing again, and the next follows it at once.
 
 // An edge owes answers if the farm takes over owedAfter to work off what it has sent, and it has lately taken leastOwed of backlogs.
 // All resends are backlogs. With fewer, it is some path or machine that is slow, and to keep gateways out would not help that.
@@ -24,8 +25,7 @@ type door struct {
 	// calls is when each call of workedOff began that is under way, in order. wasLate is of the last that has ended.
 	calls   []time.Time
 	wasLate bool
-	// taken is the cost of all backlogs so far. worked is that as of the start of the last two calls that were answered, in order.
-	taken   int
+	// worked is what the gate had taken by the start of the last two calls that were answered, in order.
 	worked  [2]int
 	knocked time.Time // When a new connection last had such a call made.
 }
@@ -51,7 +51,11 @@ func (g *Gate) workOff(ctx context.Context) {
 	}
 }
 
-func (d *door) isLoaded() bool { return d.taken-d.worked[0] >= leastOwed }
+func (g *Gate) isLoaded() bool { return g.taken-g.worked[0] >= leastOwed }
+
+func (g *Gate) owesAnswers() bool {
+	return g.isLoaded() && (len(g.outside) > 0 || g.wasLate || len(g.calls) > 0 && time.Since(g.calls[0]) > owedAfter)
+}
 
 // TryAdmit is Admit for when that needs no wait, and reports whether it was so.
 func (g *Gate) TryAdmit() bool {
@@ -60,11 +64,11 @@ func (g *Gate) TryAdmit() bool {
 	}
 	g.mu.Lock()
 	defer g.mu.Unlock()
-	if time.Since(g.knocked) > owedAfter { // Connections that each bring too little to wait for a turn start no helping.
+	if time.Since(g.knocked) > owedAfter { // Connections that each bring too little to wait for a turn start no call.
 		g.knocked = time.Now()
 		chans.Signal(g.knock)
 	}
-	return !g.isLoaded() || len(g.outside) == 0 && !g.wasLate && (len(g.calls) == 0 || time.Since(g.calls[0]) <= owedAfter)
+	return !g.owesAnswers()
 }
 
 // Admit returns when the edge may take on a new connection's work. It fails if ctx ends first, or the gateway has left by then.
@@ -97,14 +101,14 @@ func (g *Gate) runDoor(ctx context.Context) {
 		case <-g.knock:
 		}
 		g.workOff(ctx)
+		g.mu.Lock()
 		g.admitOne()
+		g.mu.Unlock()
 	}
 }
 
-// admitOne lets in the first that is still there, or all if the edge has taken few backlogs.
+// admitOne lets in the first that is still there, or all if the edge has taken few backlogs. It needs the mutex held.
 func (g *Gate) admitOne() {
-	g.mu.Lock()
-	defer g.mu.Unlock()
 	for len(g.outside) > 0 {
 		one := g.outside[0]
 		if g.outside = slices.Delete(g.outside, 0, 1); one.hasLeft != nil && one.hasLeft() {

@@ -34,7 +34,7 @@ func TestASlowPathKeepsNoLiveGatewayOutOfAnIdleEdge(t *testing.T) {
 	})
 }
 
-// lateGate returns one whose farm has just been too slow to work off a helping. That takes as long as its result says.
+// lateGate returns one whose farm has just been too slow to work off a backlog. That takes as long as its result says.
 func lateGate(t *testing.T) (*ingest.Gate, *atomic.Int64) {
 	delay := new(atomic.Int64)
 	delay.Store(int64(3 * time.Second))
@@ -81,6 +81,25 @@ func TestAnEdgeThatOwedAnswersLongAgoKeepsNobodyWaiting(t *testing.T) {
 		began := time.Now()
 		if must(t, gate.Admit(t.Context(), nil)); time.Since(began) > 0 || !gate.TryAdmit() {
 			t.Errorf("the connection waited for %v", time.Since(began))
+		}
+	})
+}
+
+func TestLiveGatewaysFollowOneAnotherIntoAnEdgeThatOwesAnswers(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		gate, delay := lateGate(t)
+		began := time.Now()
+		var all sync.WaitGroup
+		for range 30 {
+			all.Go(func() {
+				must(t, gate.Admit(t.Context(), nil))
+				gate.NewPlace().Leave(log.Entry{Span: sample.Span{From: sample.Now() - sample.Second, To: sample.Now()}})
+			})
+		}
+		gate.NewPlace().Leave(backlog())
+		all.Wait()
+		if took := time.Since(began); took > time.Duration(delay.Load()) {
+			t.Errorf("the last came in after %v", took)
 		}
 	})
 }

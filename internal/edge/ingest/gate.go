@@ -21,23 +21,27 @@ const (
 	caughtUpAge = 500 * sample.Millisecond
 	// entryCost is counted for each entry besides its bytes, so that whatever is bounded in bytes is bounded in entries too.
 	entryCost = 512
-	// helpingCost is how much of all backlogs is let in at once, for each processor.
-	// A farm that has lately worked off more than that in helpingTime is given as much.
-	helpingCost = 128 << 10
-	helpingTime = 200 * time.Millisecond
-	// turnCost is how much of its backlog a connection may bring before it waits for another turn, while many wait.
+	// leastRoom is how much of all backlogs may be under way, for each processor.
+	// A farm that works off more than that in roomTime is given as much.
+	leastRoom = 64 << 10
+	roomTime  = 200 * time.Millisecond
+	// The farm is asked whether it has worked things off asksPerRoom times while the room fills once.
+	asksPerRoom = 4
+	// mostRestated is how many bytes of old changes a live message may have.
+	mostRestated = 128 << 10
+	// turnCost is how much of its backlog a connection may bring before it needs another turn.
 	turnCost = 16 << 10
 	// A connection's weight is the bytes that a second of its backlog has, within these limits. The least gets a sixteenth of the most.
 	leastWeight, mostWeight = 32 << 10, 512 << 10
-	// A helping may take readPatience to be read, and workPatience to be worked off. So no connection or machine can stop all backlogs.
-	readPatience, workPatience = 400 * time.Millisecond, 2 * time.Second
+	// What is not worked off in workPatience counts as if it were. So no machine can stop all backlogs.
+	workPatience = 2 * time.Second
 )
 
 // Gate gives backlogs the capacity that live samples leave. Those wait at it only if they are themselves more than the farm can take.
 //
-// It lets in one helping at a time, and the next when the farm has worked off that and all that was queued before it.
-// So a live sample finds at most one helping of each edge in front of it, however much the gateways have kept.
-// The connections that wait get shares by their weights, so that each keeps hearing from its edge, and all catch up together.
+// It has room for only so much that the farm has yet to work off. So a live sample finds no more than that of each edge
+// in front of it, however much the gateways have kept. A connection waits only while that room is full.
+// Those that wait get shares by their weights, so that each keeps hearing from its edge, and all catch up together.
 //
 // It is safe for concurrent use. A nil Gate lets everything in.
 type Gate struct {
@@ -47,13 +51,16 @@ type Gate struct {
 
 	mu   sync.Mutex
 	line line
-	// brought is what backlogs have cost since the helping was sized.
-	helping, brought int
+	// room was worked out at sized, when the farm had cleared so much.
+	room, clearedThen int
+	sized             time.Time
+	// taken is the cost of all backlogs so far. The farm has been asked about so much of that, and has cleared so much.
+	taken, askedAbout, cleared int
+	// expected is what the connections that have a turn are likely to bring.
+	expected int
 	// served is how much each connection that has always waited has been let bring, at the least weight.
 	served    int
-	asked     int
-	weights   int             // Of those that have waited, as of the last helping or their first wait.
-	inside    int             // The connections that have a turn.
+	joined    int
 	waited    map[*Place]bool // Those that wait, or have lately been held.
 	brokenOff mesh.Unread
 	spreading
@@ -63,72 +70,83 @@ type Gate struct {
 // NewGate returns the gate of an edge with some processors. workedOff returns when every edge has dealt with what it had
 // been sent by this one, or its context ends.
 func NewGate(processors int, workedOff func(context.Context)) *Gate {
-	least := max(processors, 2) * helpingCost
 	return &Gate{
-		least: least, helping: least, workedOff: workedOff, wake: make(chan struct{}, 1), waited: map[*Place]bool{}, brokenOff: mesh.Unread{},
+		least: max(processors, 2) * leastRoom, workedOff: workedOff, wake: make(chan struct{}, 1), waited: map[*Place]bool{}, brokenOff: mesh.Unread{},
 		door: door{knock: make(chan struct{}, 1)},
 	}
 }
 
-// Run lets in helpings, and new connections, until ctx ends.
+// Run lets in backlogs, and new connections, until ctx ends.
 func (g *Gate) Run(ctx context.Context) {
-	var admitting sync.WaitGroup
-	defer admitting.Wait()
-	admitting.Go(func() { g.runDoor(ctx) })
-	for sized := time.Now(); g.await(ctx, func() bool { return len(g.line) > 0 }); {
-		if took := time.Since(sized); took >= 2*helpingTime {
-			g.sizeHelping(took)
-			sized = time.Now()
-		}
-		g.await(ctx, g.letIn)
-		reading, cancel := context.WithTimeout(ctx, readPatience)
-		g.await(reading, func() bool { return g.inside == 0 })
-		cancel()
-		working, cancel := context.WithTimeout(ctx, workPatience)
-		g.workOff(working)
-		cancel()
-	}
-}
-
-// sizeHelping goes by what backlogs have brought in the time since the last call. Busy edges are slow to answer however
-// little they were given, and one fixed helping for each answer can be less than the gateways make meanwhile.
-func (g *Gate) sizeHelping(took time.Duration) {
+	var work sync.WaitGroup
+	defer work.Wait()
+	work.Go(func() { g.runDoor(ctx) })
 	g.mu.Lock()
-	defer g.mu.Unlock()
-	g.helping, g.brought = max(g.least, min(2*g.helping, int(float64(g.brought)*helpingTime.Seconds()/took.Seconds()))), 0
-}
-
-// await calls try under the lock until it succeeds. It reports false if ctx ends first.
-func (g *Gate) await(ctx context.Context, try func() bool) bool {
-	for ctx.Err() == nil {
-		g.mu.Lock()
-		done := try()
-		g.mu.Unlock()
-		if done {
-			return true
-		}
+	g.room = g.least
+	g.letIn()
+	g.mu.Unlock()
+	for {
 		select {
 		case <-ctx.Done():
+			return
 		case <-g.wake:
 		}
+		g.mu.Lock()
+		if taken := g.taken; g.isTimeToAsk() {
+			g.askedAbout = taken
+			work.Go(func() { g.clear(ctx, taken) })
+		}
+		g.mu.Unlock()
 	}
-	return false
 }
 
-// letIn gives turns to a helping of those that wait, and reports whether any did.
-func (g *Gate) letIn() bool {
-	room := g.helping
-	g.weights = 0
-	for p := range g.waited {
-		g.weights += p.weight()
+func (g *Gate) isTimeToAsk() bool {
+	unasked := g.taken - g.askedAbout
+	return unasked >= g.room/asksPerRoom || unasked > 0 && len(g.line) > 0 && g.cleared == g.askedAbout
+}
+
+// clear makes room once the farm has worked off what had been taken by some moment.
+func (g *Gate) clear(ctx context.Context, taken int) {
+	ctx, cancel := context.WithTimeout(ctx, workPatience)
+	defer cancel()
+	g.workOff(ctx)
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	g.cleared = max(g.cleared, taken)
+	g.letIn()
+}
+
+// resize goes by what the farm has lately cleared. Busy edges are slow to answer however little they were given,
+// and one fixed room for each answer can be less than the gateways make meanwhile.
+func (g *Gate) resize() {
+	if took := time.Since(g.sized); took >= roomTime {
+		fits := float64(g.cleared-g.clearedThen) * roomTime.Seconds() / took.Seconds()
+		g.room, g.sized, g.clearedThen = max(g.least, min(2*g.room, int(fits))), time.Now(), g.cleared
 	}
-	for room > 0 && len(g.line) > 0 {
+}
+
+func (g *Gate) hasRoom() bool { return g.taken-g.cleared+g.expected < g.room }
+
+// letIn gives turns to those that wait, for as long as there is room.
+func (g *Gate) letIn() {
+	if g.room == 0 { // It is not yet run.
+		return
+	}
+	g.resize()
+	for len(g.line) > 0 && g.hasRoom() {
 		p := heap.Pop(&g.line).(*Place)
-		room, g.served = room-p.owed, max(g.served, p.rank)
-		p.owed, p.isInside, g.inside = 0, true, g.inside+1
+		p.beginTurn()
 		chans.Signal(p.turn)
 	}
-	return room < g.helping
+	if g.isTimeToAsk() {
+		chans.Signal(g.wake)
+	}
+}
+
+func (p *Place) beginTurn() {
+	g := p.gate
+	g.expected, g.served = g.expected+p.owed, max(g.served, p.rank)
+	p.expected, p.owed = p.owed, 0
 }
 
 // Place is one connection's at a Gate. One goroutine at a time may use it. A nil Place never waits.
@@ -147,7 +165,8 @@ type Place struct {
 	owed         int // Since its last turn.
 	rank, number int // The lowest rank goes first, and of those the highest number.
 	index        int // In the line.
-	isInside     bool
+	expected     int // Its part of the gate's, which is zero unless it has a turn.
+	hasBrought   bool
 	// Its backlog has so far cost backlogCost, for the samples of backlogSpan.
 	backlogCost int
 	backlogSpan sample.Span
@@ -165,11 +184,15 @@ func (g *Gate) NewPlace() *Place {
 // Expect has a connection wait for a turn before its first message, which is of about some size. That is for gateways
 // that connect again whenever an answer is slow, and would else never wait. It goes ahead of all that are waiting,
 // since those that have waited longest are the likeliest to leave before their answer.
+// A small message needs a turn only while the edge owes answers. So such a connection has no need of the door.
 func (p *Place) Expect(bytes int) {
-	if p != nil {
-		p.gate.mu.Lock()
-		defer p.gate.mu.Unlock()
-		p.owed = bytes
+	if p == nil {
+		return
+	}
+	p.gate.mu.Lock()
+	defer p.gate.mu.Unlock()
+	if p.owed = bytes; p.gate.owesAnswers() {
+		p.owed = max(bytes, turnCost)
 	}
 }
 
@@ -206,20 +229,12 @@ func (p *Place) Enter(ctx context.Context) error {
 	g.mu.Lock()
 	defer g.mu.Unlock()
 	p.endWait()
-	if p.isInside {
+	if p.expected > 0 {
 		chans.Drain(p.turn)
 		return nil
 	}
 	heap.Remove(&g.line, p.index)
 	return err
-}
-
-// turnOf returns how much a connection may bring between two waits. A few that are behind would else leave most of each helping unused.
-func (g *Gate) turnOf(p *Place) int {
-	if !g.waited[p] {
-		return turnCost
-	}
-	return max(turnCost, int(float64(g.helping)*float64(p.weight())/float64(max(g.weights, p.weight())+leastWeight)))
 }
 
 func (p *Place) weight() int {
@@ -231,17 +246,18 @@ func (p *Place) join() bool {
 	g := p.gate
 	g.mu.Lock()
 	defer g.mu.Unlock()
-	if p.owed < g.turnOf(p) {
+	switch {
+	case p.owed < turnCost:
+		return false
+	case len(g.line) == 0 && g.hasRoom():
+		p.beginTurn()
 		return false
 	}
-	g.asked++
-	p.number = g.asked
-	if !g.waited[p] {
-		g.weights += p.weight()
-	}
+	g.joined++
+	p.number = g.joined
 	p.beginWait()
 	heap.Push(&g.line, p)
-	chans.Signal(g.wake)
+	g.letIn()
 	return true
 }
 
@@ -266,14 +282,16 @@ func (p *Place) Leave(entries ...log.Entry) {
 			p.backlogCost, p.backlogSpan = 0, e.Span
 		}
 		p.backlogCost, p.backlogSpan.To = p.backlogCost+cost, max(p.backlogSpan.To, e.Span.To)
-		p.owed, p.rank, g.brought = p.owed+cost, max(p.rank, g.served)+cost*leastWeight/p.weight(), g.brought+cost
-		g.taken += cost
+		p.owed, p.rank, g.taken = p.owed+cost, max(p.rank, g.served)+cost*leastWeight/p.weight(), g.taken+cost
 		p.unread[e.Turbine] = mesh.Backlog{Kinds: p.unread[e.Turbine].Kinds.Or(e.Kinds), From: e.Span.To}
 	}
-	if p.isInside {
-		p.isInside, g.inside = false, g.inside-1
-		chans.Signal(g.wake)
+	if len(entries) > 0 && !p.hasBrought {
+		if p.hasBrought = true; len(p.unread) == 0 {
+			g.admitOne() // It has taken nobody's place at the door.
+		}
 	}
+	g.expected, p.expected = g.expected-p.expected, 0
+	g.letIn()
 }
 
 // restates reports whether a message is live but for a few changes. A gateway may report its values again with the times at which they last changed.
@@ -289,7 +307,7 @@ func (p *Place) restates(entries []log.Entry) (hasLive bool) {
 			return false
 		}
 	}
-	return hasLive && old <= helpingCost
+	return hasLive && old <= mostRestated
 }
 
 // line is a heap of the places that wait.

@@ -180,7 +180,7 @@ func TestBeyondItsCapacityAnEdgeWorksOnAtThatAndSaysSo(t *testing.T) {
 	}
 }
 
-// The gateways make more than the least helping in each round trip.
+// The gateways make more than the least room in each round trip.
 func TestAFarmThatIsSlowToAnswerStillCatchesUp(t *testing.T) {
 	underLoad(t, 40, func(t *testing.T, l *loaded) {
 		l.RoundTrip.Store(int64(3 * tenth / 2))

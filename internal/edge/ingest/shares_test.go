@@ -55,3 +55,28 @@ func TestFastTurbinesCatchUpWithTheRest(t *testing.T) {
 		}
 	})
 }
+
+// The processors are idle, but some edge takes 100 ms to say so. One gateway has ten times the samples.
+func TestABacklogWaitsForNoOtherEdgeWhileThereIsRoom(t *testing.T) {
+	const outage, message, answer = sample.Minute, sample.Second / 2, 20 * time.Millisecond
+	synctest.Test(t, func(t *testing.T) {
+		gate := ingest.NewGate(2, func(ctx context.Context) { chans.Sleep(ctx, 100*time.Millisecond) })
+		go gate.Run(t.Context())
+		var all sync.WaitGroup
+		back := time.Now()
+		for turbine, size := range []int{400_000, 40_000, 40_000, 40_000, 40_000, 40_000, 40_000, 40_000, 40_000} {
+			all.Go(func() {
+				place, data := gate.NewPlace(), make([]byte, size)
+				for from := sample.At(back) - outage; from < sample.Now()-2*sample.Second && place.Enter(t.Context()) == nil; from += message {
+					place.Leave(log.Entry{Turbine: turbine, Span: sample.Span{From: from, To: from + message}, Data: data})
+					time.Sleep(answer)
+				}
+			})
+		}
+		all.Wait()
+		took, least := time.Since(back), time.Duration(outage/message)*answer
+		if t.Logf("it took %v, where the answers need %v", took, least); took > least*3/2 {
+			t.Errorf("it took %v, where the answers need %v", took, least)
+		}
+	})
+}

@@ -60,3 +60,29 @@ func TestBacklogsWaitTheirTurnAndAreServedWhateverTheirGatewaysPatience(t *testi
 		})
 	}
 }
+
+// The way to some other edge takes 1.2 s. Ten gateways write once a second, each time on a new connection.
+func TestLiveWritesOnNewConnectionsGetPastABacklogOnASlowPath(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		busy := ingesttest.NewBusy(t, 0, 0)
+		busy.RoundTrip.Store(int64(1200 * time.Millisecond))
+		port := newFarm(t).ServeField(busy.Serving(Serve))
+		ctx, cancel := context.WithTimeout(t.Context(), 10*time.Second)
+		defer cancel()
+		var sending sync.WaitGroup
+		defer sending.Wait()
+		sending.Go(func() { postBacklog(ctx, clientOf(t, port, port.Client), port.Addr, new(atomic.Int64)) })
+		for ; ctx.Err() == nil; time.Sleep(100 * time.Millisecond) {
+			sending.Go(func() {
+				client := clientOf(t, port, port.Client)
+				defer client.CloseIdleConnections()
+				response, err := client.Post("https://"+port.Addr+"/write?p="+ingesttest.Token, "text/plain", bytes.NewReader([]byte("scada,turbine=2 power=1\n")))
+				if err != nil {
+					t.Error(err)
+				} else if response.Body.Close(); response.StatusCode != http.StatusNoContent {
+					t.Errorf("a live write got %d", response.StatusCode)
+				}
+			})
+		}
+	})
+}

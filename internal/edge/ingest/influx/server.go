@@ -173,12 +173,7 @@ func (h *handler) write(w http.ResponseWriter, r *http.Request) {
 	turn, cancel := context.WithTimeoutCause(r.Context(), turnPatience, errBusy)
 	defer cancel()
 	if place == nil {
-		if began = conn.made; h.inputs.Gate.Admit(turn, nil) != nil {
-			h.paces.NoteWait(from, began)
-			h.refuse(w, who, &refusal{http.StatusServiceUnavailable, field.NotReady, errBusy.Error()})
-			return
-		}
-		place = h.inputs.Gate.NewPlace()
+		began, place = conn.made, h.inputs.Gate.NewPlace()
 		place.Expect(room.body.Len() / textPerByte)
 	}
 	defer conn.place.Store(place)

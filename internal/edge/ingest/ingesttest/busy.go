@@ -19,7 +19,7 @@ import (
 // Busy stands for a farm's processors, which virtual time lacks. They work off entries in order, at a fixed pace.
 type Busy struct {
 	Gate *ingest.Gate
-	// RoundTrip is how long the farm's slowest edge takes to say that it has worked a helping off, in nanoseconds.
+	// RoundTrip is how long the farm's slowest edge takes to say that it has worked off what it was sent, in nanoseconds.
 	RoundTrip atomic.Int64
 
 	perEntry, perByte time.Duration
