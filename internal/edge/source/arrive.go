@@ -107,7 +107,7 @@ func (c *channel) advanceFor(e *log.Entry, now sample.Time) {
 // servedUnfed lists an entry's kinds that have no feed, and of which somebody may have read what it changes.
 func (l *lane) servedUnfed(e, news *log.Entry) (kinds []sample.KindID) {
 	for _, c := range l.all {
-		if own := c.intake(e, news); c.feed == nil && own != nil && c.bearsOnServed(own) && !c.replaysIdly {
+		if own := c.intake(e, news); c.feed == nil && own != nil && c.bearsOnServed(own) && !c.replaysIdly && !c.disowns(own) {
 			kinds = append(kinds, c.group.Kind)
 		}
 	}
@@ -151,7 +151,7 @@ func (c *channel) take(e *log.Entry, now sample.Time, all *landings) {
 	isBehind := c.feed.AddPart(e, c.data)
 	isInOrder := c.parked != nil && c.parked.Add(e, c.data, c.feed, isBehind, now)
 	c.data, c.idleUntil = nil, 0
-	if c.replaysIdly || !isBehind && !c.bearsOnServed(e) {
+	if c.replaysIdly || !isBehind && (!c.bearsOnServed(e) || c.disowns(e)) {
 		return
 	}
 	if c.feed.IsIdle(e, c.servedBeforeFeed) { // Only a carry has missed it.

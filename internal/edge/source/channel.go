@@ -56,6 +56,7 @@ type channel struct {
 	// blind says that a report-on-change group's last values may be on edges that are away: those that came by blindThrough.
 	blind        bool
 	blindThrough sample.Time
+	takeover
 	resending
 	carries
 	repairs
@@ -75,12 +76,13 @@ type channel struct {
 
 func (l *lane) newChannel(g sample.Group, tenure route.Tenure) *channel {
 	// The stage before this one got no further than its clock, or than entries that are in some log.
-	takeover := sample.Now() + l.Mesh.Ahead()
-	c := &channel{lane: l, group: g, shape: l.table.Shape(g), rates: l.table.Rates(g), tenure: tenure, began: time.Now(), served: takeover}
+	at := sample.Now() + l.Mesh.Ahead()
+	c := &channel{lane: l, group: g, shape: l.table.Shape(g), rates: l.table.Rates(g), tenure: tenure, began: time.Now(), served: at}
 	c.carrying, c.carryFrom = make(chan struct{}, 1), sample.Forever
-	c.addElsewhere(sample.Span{From: -sample.Forever, To: takeover + 5*sample.Second})
+	c.addElsewhere(sample.Span{From: -sample.Forever, To: at + 5*sample.Second})
+	c.tookOverAt, c.disownedFrom = at, at
 	c.wanted, c.heldFrom = l.cutsWant[g], sample.Forever
-	c.changedThrough, c.eagerFrom, c.pastThrough = takeover, takeover, pastThrough(l.table, g)
+	c.changedThrough, c.eagerFrom, c.pastThrough = at, at, pastThrough(l.table, g)
 	if stood := l.standingBy; stood.kinds.Has(g.Kind) {
 		c.heldFrom = stood.since
 	}

@@ -103,7 +103,7 @@ func (c *channel) stopFeed() {
 
 // serve notes that somebody has read a channel up to some time.
 func (c *channel) serve(through sample.Time) {
-	c.served = max(c.served, through)
+	c.served, c.servedHere = max(c.served, through), max(c.servedHere, through)
 	c.unfedServed = max(c.unfedServed, through+c.shape.Closing())
 }
 
