@@ -26,13 +26,16 @@ var edges = []string{"a", "b", "c"}
 type farm struct {
 	*edgetest.Ledger
 	t        *testing.T
+	edges    []string
 	world    *memnet.World
 	machines map[string]*edgetest.Machine // Those that run.
 }
 
-func story(t *testing.T, play func(f *farm)) {
+func story(t *testing.T, play func(f *farm)) { storyOf(t, edges, play) }
+
+func storyOf(t *testing.T, edges []string, play func(f *farm)) {
 	synctest.Test(t, func(t *testing.T) {
-		f := &farm{t: t, world: memnet.New(1), machines: map[string]*edgetest.Machine{}, Ledger: edgetest.NewLedger(6, edges...)}
+		f := &farm{t: t, edges: edges, world: memnet.New(1), machines: map[string]*edgetest.Machine{}, Ledger: edgetest.NewLedger(6, edges...)}
 		for _, edge := range edges {
 			f.start(edge, vfs.NewCrashableMem())
 		}
@@ -44,7 +47,7 @@ func story(t *testing.T, play func(f *farm)) {
 func (f *farm) start(edge string, disk *vfs.MemFS) {
 	f.machines[edge] = edgetest.NewMachine(f.t, f.world, edge, disk)
 	f.machines[edge].Commit = f.Commit
-	f.machines[edge].Start(f.t, edges)
+	f.machines[edge].Start(f.t, f.edges)
 	f.route(edge)
 }
 

@@ -3,7 +3,6 @@ package keep_test
 import (
 	"slices"
 	"testing"
-	"testing/synctest"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -11,6 +10,8 @@ import (
 	"github.com/windsnap/windsnap/internal/edge/edgetest"
 	"github.com/windsnap/windsnap/internal/testbed/memnet"
 )
+
+var five = []string{"a", "b", "c", "d", "e"}
 
 // without cuts an edge off until it is late, and has one batch of turbine 1 sent meanwhile.
 func (f *farm) without(edge, taker string) *sent {
@@ -71,16 +72,9 @@ func TestAGatewayIsAnsweredOnceWithoutEitherHolder(t *testing.T) {
 
 // The standby will vouch for having had every entry, so any quorum with which it takes over must have that one.
 func TestAPrimaryAnswersWithoutItsStandbyOnlyFromAQuorumsDisks(t *testing.T) {
-	five := []string{"a", "b", "c", "d", "e"}
 	for slow := range 4 {
-		synctest.Test(t, func(t *testing.T) {
-			f := &farm{t: t, world: memnet.New(1), machines: map[string]*edgetest.Machine{}, Ledger: edgetest.NewLedger(6, five...)}
-			for _, edge := range five {
-				f.machines[edge] = edgetest.NewMachine(t, f.world, edge, vfs.NewCrashableMem())
-				f.machines[edge].Start(t, five)
-				f.route(edge)
-			}
-			time.Sleep(time.Second)
+		storyOf(t, five, func(f *farm) {
+			t := f.t
 			for _, edge := range five[2:][:slow] {
 				f.machines[edge].SyncTakes.Store(int64(time.Minute))
 			}

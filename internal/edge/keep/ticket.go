@@ -135,18 +135,18 @@ func (k *Keeper) receiver(t *ticket) (string, route.Tenure) {
 	}
 	mayWait := t.waitsUntil.IsZero() || time.Now().Before(t.waitsUntil)
 	if !mayWait && lane.Primary != k.Self && (!k.Mesh.Reachable(lane.Primary) || t.held == nil && time.Since(t.made) >= stuckAfter) {
-		return k.standIn(t), route.Tenure{}
+		return k.standIn(t, lane), route.Tenure{}
 	}
 	return lane.Primary, lane.Tenure
 }
 
 // standIn returns where an entry goes that can't wait for its primary: into this edge's log, and from there to any other's.
-// The audit then reports it as a stray.
-func (k *Keeper) standIn(t *ticket) string {
+// That is the standby's if it can be, since its feeds will be the next to need it. The audit reports it as a stray.
+func (k *Keeper) standIn(t *ticket, lane route.Lane) string {
 	if t.held == nil {
 		return k.Self
 	}
-	for _, edge := range k.table.Load().View.With(state.Live) {
+	for _, edge := range append([]string{lane.Standby}, k.table.Load().View.With(state.Live)...) {
 		if edge != k.Self && k.Mesh.Reachable(edge) {
 			return edge
 		}

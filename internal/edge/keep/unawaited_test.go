@@ -34,3 +34,17 @@ func TestWhatNoGatewayWillResendIsKeptThoughItsPrimaryIsOutOfReach(t *testing.T)
 		})
 	}
 }
+
+func TestWhatCannotWaitForItsPrimaryIsCopiedToTheNext(t *testing.T) {
+	storyOf(t, five, func(f *farm) {
+		s := &sent{Entry: edgetest.Batch(3, sample.Span{From: sample.Now() - edgetest.Period, To: sample.Now()})}
+		s.Unawaited = true
+		lane := f.Table("a").Lanes[3][0]
+		f.powerOff(lane.Primary)
+		if err := f.machines["e"].Keeper.Keep(f.t.Context(), s.Entry, func() { s.acks.Add(1) }); err != nil {
+			f.t.Fatal(err)
+		}
+		time.Sleep(2 * time.Second)
+		f.want(s, 1, lane.Standby, "e")
+	})
+}
