@@ -164,6 +164,9 @@ func printedAsFloat32(v float64) float64 {
 // markSeparators leaves alone a comma between digits, which is part of a number.
 var markSeparators = regexp.MustCompile(`;|, | or `)
 
+// mayBeTwoMarks has more decimals than any maker's mark.
+var mayBeTwoMarks = regexp.MustCompile(`^-?\d+,\d{4,}$|^-?\d{2,},\d{3}$`)
+
 // noValues reads a row's marks. A register's are its numbers before the scale, or its bits in hexadecimal.
 func (s *sheet) noValues(coding *Coding) (marks []float64) {
 	for _, text := range markSeparators.Split(s.text("no value"), -1) {
@@ -173,6 +176,9 @@ func (s *sheet) noValues(coding *Coding) (marks []float64) {
 		mark, fault := s.Parse(s.at["no value"], text)
 		if digits, isHex := strings.CutPrefix(strings.ToLower(text), "0x"); isHex {
 			mark, fault = coding.numberOfHex(digits)
+		}
+		if mayBeTwoMarks.MatchString(text) {
+			fault = fmt.Sprintf("%.40q could be one mark or two: part marks by ';'", text)
 		}
 		if fault != "" {
 			s.fault("no value", "%s", fault)

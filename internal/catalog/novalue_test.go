@@ -89,3 +89,11 @@ func TestAnImportListsTheFilledColumnsThatItIgnores(t *testing.T) {
 		t.Errorf("%q, %v", notes, err)
 	}
 }
+
+func TestTwoMarksWithOnlyACommaBetweenThemAreRefused(t *testing.T) {
+	for marks, isRefused := range map[string]bool{"32766,32767": true, "254,255": true, "32766, 32767": false, "-3276,8": false} {
+		if _, _, err := importRows(marksHeader + `oil,°C,1,,,,,,,"` + marks + "\"\n"); (err != nil) != isRefused {
+			t.Errorf("%s gives %v", marks, err)
+		}
+	}
+}

@@ -8,6 +8,7 @@ import (
 	"github.com/windsnap/windsnap/api"
 	"github.com/windsnap/windsnap/internal/base/must"
 	"github.com/windsnap/windsnap/internal/sample"
+	"github.com/windsnap/windsnap/internal/web/model"
 	"github.com/windsnap/windsnap/internal/web/webtest"
 )
 
@@ -32,4 +33,13 @@ func TestALimitedAccountIsToldTheTrueBudget(t *testing.T) {
 	must.Get(c.SetBudget(t.Context(), api.Budget{DailyMB: 7}))
 	got := c.browser.do("GET", c.URL+api.Prefix+"/budget", "", "Authorization", "Bearer "+c.token)
 	equal(t, "the budget", strings.TrimSpace(got.body), `{"daily_mb":7}`)
+}
+
+func TestALimitedAccountHearsOfNoReceiverThatTakesOnlyOthersRules(t *testing.T) {
+	c := newContractor(t)
+	c.backend.With(func(s *webtest.State) {
+		s.Fleet.Undelivered = []model.Undelivered{{Webhook: "a", Label: "theirs", Since: 1, Rules: []int{c.hidden.Rule}}, {Webhook: "b", Label: "ours", Since: 1, Rules: []int{c.own.Rule}}}
+	})
+	fleet := c.do("GET", api.Prefix+"/fleet", "").body
+	equal(t, "the receivers named", fmt.Sprint(strings.Contains(fleet, "theirs"), strings.Contains(fleet, "ours")), "false true")
 }

@@ -30,6 +30,9 @@ func (d *doctor) health() {
 	if d.machine.Role == trust.HQ && len(d.fleet.Farms) == 0 {
 		d.found(Warning, "catalogue", catalogueFix, "it has no farm yet")
 	}
+	if strings.Contains(d.fleet.Upgrade, "has stopped") {
+		d.found(Warning, "upgrade", `See "windsnap upgrade status".`, "%s", d.fleet.Upgrade)
+	}
 	for i := range d.fleet.Farms {
 		f := &d.fleet.Farms[i]
 		// Without its link, all that headquarters knows of a farm is old.

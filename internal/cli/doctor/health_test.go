@@ -65,3 +65,13 @@ func TestHeadroomIsJudged(t *testing.T) {
 		}
 	}
 }
+
+func TestAStoppedUpgradeIsAWarning(t *testing.T) {
+	for news, want := range map[string]bool{"The upgrade to 0.7.0 is in stage 1 of 2.": false, "The upgrade to 0.7.0 has stopped in stage 1 of 2.": true} {
+		warned := false
+		d := doctor{Options: Options{Report: func(f Finding) { warned = warned || f.Level == Warning }}, fleet: &api.Fleet{Upgrade: news}}
+		if d.health(); warned != want {
+			t.Errorf("%q warns: %v", news, warned)
+		}
+	}
+}

@@ -98,7 +98,7 @@ func Undelivered(from *archive.Archive, hooks []model.Webhook) (all []model.Unde
 		for _, queue := range queues {
 			stored, err := index.Get[failure](from, failureKey(queue.ID))
 			aside, since, asideErr := c.countAside(queue.ID)
-			found := model.Undelivered{Webhook: hook.ID, To: queue.To, Label: hook.Label(), Farms: hook.Farms}
+			found := model.Undelivered{Webhook: hook.ID, To: queue.To, Label: hook.Label(), Farms: hook.Farms, Rules: hook.Rules}
 			switch {
 			case err != nil || asideErr != nil:
 				return nil, errors.Join(err, asideErr)

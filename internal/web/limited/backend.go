@@ -136,7 +136,8 @@ func (b *backend) Fleet(ctx context.Context) (model.Fleet, error) {
 		fleet.HQ = append(fleet.HQ, machine)
 	}
 	for _, u := range whole.Undelivered {
-		if farms := only(u.Farms, b.farms.Has); len(u.Farms) == 0 || len(farms) > 0 {
+		takesOwn := len(u.Rules) == 0 || slices.ContainsFunc(b.Config().Rules, func(rule records.Rule) bool { return slices.Contains(u.Rules, rule.ID) })
+		if farms := only(u.Farms, b.farms.Has); takesOwn && (len(u.Farms) == 0 || len(farms) > 0) {
 			fleet.Undelivered = append(fleet.Undelivered, model.Undelivered{Webhook: u.Webhook, Label: u.Label, Since: u.Since, Farms: farms})
 		}
 	}

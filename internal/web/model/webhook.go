@@ -167,6 +167,7 @@ type Undelivered struct {
 	Reason  string // Only for admins.
 	Label   string
 	Farms   []int // Those whose alerts it takes, or none for all.
+	Rules   []int // Likewise.
 }
 
 // PassingFailure is how long a receiver may fail before that is a problem.
