@@ -24,12 +24,8 @@ func (c *Config) split(b *archive.Batch, key []byte, e event) (isSplit bool, err
 		if err != nil {
 			return false, err
 		}
-		if row.Value == nil {
-			continue
-		}
-		a := row.Value.View()
-		if happened[id] = a.Time; e.Type == api.HookAlertCleared && a.Cleared != 0 {
-			happened[id] = a.Cleared
+		if row.Value != nil {
+			happened[id] = row.Value.Alert.Time
 		}
 	}
 	loads := notify.Loads(e.Alerts, func(id records.AlertID) sample.Time { return happened[id] })
