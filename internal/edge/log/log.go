@@ -161,7 +161,7 @@ func (l *Log) Append(e Entry) (Stamp, error) {
 		s = newSegment(l.last, now)
 		l.follow(s)
 	}
-	l.add(s, &record{stamp: l.last, Entry: e})
+	l.add(s, l.last, &e)
 	s.touched = now
 	if s.memory >= maxSegment {
 		s.sealed = true
@@ -169,9 +169,9 @@ func (l *Log) Append(e Entry) (Stamp, error) {
 	return l.last, nil
 }
 
-// add puts a record in a segment that is not yet packed. The caller holds l.mu.
-func (l *Log) add(s *segment, r *record) {
-	r.sections = new(atomic.Pointer[[]section])
+// add puts an entry in a segment that is not yet packed. The caller holds l.mu.
+func (l *Log) add(s *segment, stamp Stamp, e *Entry) {
+	r := s.part(e.Turbine).newRecord(stamp, e)
 	s.add(r)
 	l.unsynced += r.size()
 	l.unpacked += r.size()

@@ -233,7 +233,7 @@ func (l *Log) recoverWithoutIndex(s *segment) bool {
 // takeTail fills an empty segment, and notes what is damaged as lost.
 func (l *Log) takeTail(s *segment, content tailContent) {
 	for _, r := range content.records {
-		l.add(s, r)
+		l.add(s, r.stamp, &r.Entry)
 	}
 	if len(content.damaged)+len(content.gaps) == 0 {
 		return

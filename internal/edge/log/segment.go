@@ -112,20 +112,24 @@ func (s *segment) add(r *record) {
 	s.records = append(s.records, r)
 	s.memory += r.size()
 	s.size += r.size()
-	p := s.parts[r.Turbine]
-	if p == nil {
-		p = &part{Turbine: r.Turbine}
-		s.parts[r.Turbine] = p
-	}
+	p := s.part(r.Turbine)
 	p.add(r)
 	s.horizon.add(p)
+}
+
+// part returns a turbine's, and begins it if need be.
+func (s *segment) part(turbine int) *part {
+	if s.parts[turbine] == nil {
+		s.parts[turbine] = &part{Turbine: turbine}
+	}
+	return s.parts[turbine]
 }
 
 // leaveMemory makes reads of a packed segment go to its block.
 func (s *segment) leaveMemory() {
 	s.records, s.memory = nil, 0
 	for _, p := range s.parts {
-		p.records = nil
+		p.records, p.shelf = nil, nil
 	}
 }
 
@@ -145,6 +149,31 @@ type part struct {
 	Table       place // In a block's body.
 
 	records []*record
+	shelf   []shelved // Room for its next records.
+}
+
+// shelved is a record that is held in memory.
+type shelved struct {
+	record
+	found atomic.Pointer[[]section]
+}
+
+// newRecord puts one beside the part's last, and has like records share their kinds.
+// Each kind's read looks at them all, and would otherwise miss the processor's cache twice for each.
+func (p *part) newRecord(stamp Stamp, e *Entry) *record {
+	const mostShelved, looksBack = 32, 8
+	if len(p.shelf) == 0 {
+		p.shelf = make([]shelved, min(1+len(p.records), mostShelved))
+	}
+	next := &p.shelf[0]
+	next.record, p.shelf = record{stamp: stamp, Entry: *e, sections: &next.found}, p.shelf[1:]
+	for _, before := range p.records[max(0, len(p.records)-looksBack):] {
+		if before.Kinds == e.Kinds {
+			next.Kinds = before.Kinds
+			break
+		}
+	}
+	return &next.record
 }
 
 func (p *part) add(r *record) {
