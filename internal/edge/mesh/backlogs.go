@@ -21,6 +21,8 @@ type Backlogs struct {
 	mu        sync.Mutex
 	told      map[string]told     // By edge.
 	brokenOff map[int][]BrokenOff // By turbine.
+	// all is nil, or joins those that counted when it was made. It holds as long as the oldest of them.
+	all *told
 }
 
 type told struct {
@@ -107,7 +109,7 @@ func (b *Backlogs) receive(edge string, body []byte) {
 	if records.Unmarshal(body, &word.unread) == nil {
 		b.mu.Lock()
 		defer b.mu.Unlock()
-		b.told[edge] = word
+		b.told[edge], b.all = word, nil
 	}
 }
 
@@ -129,15 +131,22 @@ func (b *Backlogs) FarBehind() (own int, each []int) {
 	return own, each
 }
 
-// Unread returns what any edge has yet to read.
+// Unread returns what any edge has yet to read. Callers share it, and must not change it.
 func (b *Backlogs) Unread() Unread {
 	b.mu.Lock()
 	defer b.mu.Unlock()
-	all := Unread{}
+	now := time.Now()
+	if b.all != nil && now.Sub(b.all.at) < unreadFor {
+		return b.all.unread
+	}
+	b.all = &told{Unread{}, now}
 	for _, word := range b.told {
-		if time.Since(word.at) < unreadFor {
-			all.Add(word.unread)
+		if now.Sub(word.at) >= unreadFor {
+			continue
+		}
+		if b.all.unread.Add(word.unread); word.at.Before(b.all.at) {
+			b.all.at = word.at
 		}
 	}
-	return all
+	return b.all.unread
 }

@@ -10,6 +10,8 @@ import (
 	"time"
 
 	"github.com/windsnap/windsnap/internal/net/trust"
+	"github.com/windsnap/windsnap/internal/sample"
+	"github.com/windsnap/windsnap/internal/snapshot/records"
 	"github.com/windsnap/windsnap/internal/testbed/memnet"
 )
 
@@ -45,5 +47,32 @@ func TestWorkedOffWaitsForEarlierMessagesAndTheWorkThatTheyQueue(t *testing.T) {
 		if a.WorkedOff(ctx); worked.Load() != messages {
 			t.Errorf("it returned when %d of %d had been worked off", worked.Load(), messages)
 		}
+	})
+}
+
+func TestUnreadIsJoinedOnceAndFollowsEachWordAndItsEnd(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		b := NewBacklogs(New("a", 1, nil, slog.Default()), nil)
+		tell := func(edge string, from sample.Time) {
+			b.receive(edge, records.Marshal(Unread{1: {Kinds: sample.KindsOf(0), From: from}}))
+		}
+		expect := func(want sample.Time) {
+			t.Helper()
+			if got := b.Unread().From(sample.Group{Turbine: 1}); got != want {
+				t.Fatalf("it is unread from %d, want %d", got, want)
+			}
+		}
+		expect(sample.Forever)
+		tell("b", 10)
+		time.Sleep(2 * time.Second)
+		tell("c", 20)
+		expect(10)
+		if count := testing.AllocsPerRun(10, func() { b.Unread() }); count > 0 {
+			t.Errorf("asking again takes %v allocations", count)
+		}
+		time.Sleep(unreadFor - 2*time.Second)
+		expect(20)
+		time.Sleep(2 * time.Second)
+		expect(sample.Forever)
 	})
 }
