@@ -198,3 +198,12 @@ func TestASurveyLeavesOutWhatIsNotANumber(t *testing.T) {
 		}
 	}
 }
+
+func TestTheRangeOfWideValuesLeavesOutWhatIsNotANumber(t *testing.T) {
+	for _, odd := range []float64{math.NaN(), -math.NaN(), math.Inf(1), math.Inf(-1), 0.3, -0.1} {
+		run := sample.Run{Sensors: 1, Count: 4, Step: ms, Wide: true, Values: sample.AppendValues(nil, []float64{-0.2, odd, 7.1, -3.3}, true)}
+		if got := stage.RangeOf(run.Append(nil)); got != (stage.Range{Low: -3.3, High: 7.1}) {
+			t.Errorf("with %v, the range is %v", odd, got)
+		}
+	}
+}

@@ -109,8 +109,13 @@ func valuesOf(frame *sample.Frame) sample.Run {
 }
 
 func rangeOf(run *sample.Run) (values Range, allKnown bool) {
-	if !run.Wide && run.Quality == nil {
-		if values = narrowRange(run.Values); known(finite(values.Low)) && known(finite(values.High)) {
+	if run.Quality == nil {
+		if run.Wide {
+			values = wideRange(run.Values)
+		} else {
+			values = narrowRange(run.Values)
+		}
+		if known(finite(values.Low)) && known(finite(values.High)) {
 			return values, true
 		}
 	}
@@ -142,4 +147,15 @@ func narrowRange(data []byte) Range {
 		low, high = min(low, v), max(high, v)
 	}
 	return Range{float64(math.Float32frombits(uint32(ordered(low)))), float64(math.Float32frombits(uint32(ordered(high))))}
+}
+
+// wideRange is narrowRange for float64s.
+func wideRange(data []byte) Range {
+	ordered := func(bits int64) int64 { return bits ^ bits>>63&math.MaxInt64 }
+	low, high := int64(math.MaxInt64), int64(math.MinInt64)
+	for ; len(data) >= 8; data = data[8:] {
+		v := ordered(int64(binary.LittleEndian.Uint64(data)))
+		low, high = min(low, v), max(high, v)
+	}
+	return Range{math.Float64frombits(uint64(ordered(low))), math.Float64frombits(uint64(ordered(high)))}
 }
