@@ -10,22 +10,26 @@ import (
 // wholeNumbers is the lattice of ranks, and of other counts that are coded as a column.
 var wholeNumbers = lattice{notation: places}
 
-// alone codes a column that has nothing to learn from, and no list.
-func (c *coder) alone(r *room, column []int64, wide bool) {
+// alone codes a column that has nothing to learn from, and no list. A writer that is given no style chooses one, and returns it.
+func (c *coder) alone(r *room, column []int64, wide bool, chosen *style) style {
 	defer r.release(r.height())
 	cs := r.newColumns(len(column), wide)
-	if c.mode == writing {
+	choose := func([]int64) (style, []float64) { return *chosen, nil }
+	if c.mode == writing && chosen == nil {
 		r.ofAlone = chooser{}
 		r.ofAlone.begin(&cs, [][]int64{column})
+		choose = r.ofAlone.choose
 	}
-	cs.codeValues(c, column, r.ofAlone.choose)
+	cs.codeValues(c, column, choose)
+	return cs.style
 }
 
 // code codes one column. A chooser is needed only for writing.
 func (cs *columns) code(c *coder, column []int64, ch *chooser) {
 	var list []int64
+	var ofList style
 	if c.mode == writing {
-		list = ch.chooseList(column)
+		list = ch.chooseList(column, &ofList)
 	}
 	if !c.flag(&cs.listed, list != nil) {
 		cs.codeValues(c, column, ch.choose)
@@ -34,7 +38,7 @@ func (cs *columns) code(c *coder, column []int64, ch *chooser) {
 	if count := 1 + c.below(uint64(len(list)-1), uint64(len(column))); c.mode == reading {
 		list = make([]int64, count)
 	}
-	c.alone(cs.room, list, cs.wide)
+	c.alone(cs.room, list, cs.wide, &ofList)
 	if c.mode == writing {
 		for i, v := range column {
 			rank, _ := slices.BinarySearch(list, v)
@@ -48,8 +52,8 @@ func (cs *columns) code(c *coder, column []int64, ch *chooser) {
 	}
 }
 
-// chooseList returns a column's distinct values, if listing them should pay.
-func (ch *chooser) chooseList(column []int64) []int64 {
+// chooseList returns a column's distinct values, if listing them should pay. It then sets their style.
+func (ch *chooser) chooseList(column []int64, ofList *style) []int64 {
 	const leastRows, mostRanks = 200, 1 << 20
 	if len(column) < leastRows || ch.done >= 8 && ch.listed.bias < -28000 {
 		return nil
@@ -84,7 +88,7 @@ func (ch *chooser) chooseList(column []int64) []int64 {
 		return nil
 	}
 	trial := newWriter([]byte{0})
-	if trial.alone(ch.room, list, ch.wide); !(0.8*saved > float64(8*len(trial.data))) {
+	if *ofList = trial.alone(ch.room, list, ch.wide, nil); !(0.8*saved > float64(8*len(trial.data))) {
 		return nil
 	}
 	return slices.Clone(list)
