@@ -40,6 +40,7 @@ type Feed struct {
 	heard         sample.Time // The frontier of hearings, which is never beyond that.
 	heardCaveats  bool        // steady.hadCaveats, for that frontier.
 	holed         sample.Time // The end of the last hole that it left.
+	stoppedFrom   sample.Time // Zero, unless it has nothing but a hole from then on.
 	spanned       sample.Time // The latest end of a batch, or of a sign of life that values go by.
 	// spans is the habit of batches and signs of life, and samples that of the group's own field samples.
 	spans, samples habit
@@ -89,6 +90,7 @@ func (f *Feed) AddPart(e *log.Entry, sections []byte) (behind bool) {
 
 func (f *Feed) addPart(e *log.Entry, sections []byte) (behind bool) {
 	g := &f.group
+	f.stoppedFrom = 0
 	f.noteArrival(part{e, sections})
 	f.noteHeardFrom(part{e, sections})
 	carriesOn := e.Span.From == f.spanned
@@ -291,6 +293,9 @@ func (f *Feed) whole(now, waited sample.Time) sample.Time {
 	if f.isSteady() {
 		return f.steady.whole(now - trail)
 	}
+	if f.hasStoppedBy(f.through) {
+		return f.through
+	}
 	if f.steady.all.end < f.through && len(f.unread.all) > 0 { // A backlog is coming, and the frontier may not move until it has.
 		f.forget()
 	}
@@ -319,11 +324,16 @@ func (f *Feed) read(span sample.Span, heard bool) Stretch {
 	if f.steady.covers(span) && (!heard || f.passedAt <= span.From) {
 		return f.steady.read(span, heard)
 	}
+	if f.hasStoppedBy(span.From) {
+		return f.group.shape.stoppedIn(span)
+	}
 	f.readUnread()
 	if g := &f.group; g.isStill(f.through) && g.hasNothing(span) {
 		return Stretch{Span: span}
 	}
-	return f.group.read(span, heard)
+	stretch := f.group.read(span, heard)
+	f.noteStopped(&stretch)
+	return stretch
 }
 
 // forget drops what no longer bears on the time after either frontier.
