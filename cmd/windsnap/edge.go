@@ -3,6 +3,7 @@ package main
 import (
 	"context"
 	"os"
+	"runtime"
 	"runtime/debug"
 
 	"github.com/spf13/cobra"
@@ -20,6 +21,9 @@ import (
 // samples, which the collector doesn't scan, so frequent collections cost little.
 const edgeGCPercent = 30
 
+// edgeProfileRate is the bytes for each sample of the heap's profile. Go's usual rate takes up to 1% of an edge's time.
+const edgeProfileRate = 2 << 20
+
 func init() {
 	var path string
 	cmd := &cobra.Command{
@@ -32,6 +36,7 @@ func init() {
 				if err != nil {
 					return err
 				}
+				runtime.MemProfileRate = edgeProfileRate
 				if os.Getenv("GOGC") == "" {
 					debug.SetGCPercent(edgeGCPercent)
 				}
