@@ -90,6 +90,11 @@ func (s *scheduler) samplesOf(jobs []*job) (all, causes float64) {
 }
 
 // acrossTurbines orders groups by kind. An edge encodes one large piece at a time, and has all of a lane's.
+// It takes only as many at a time as can be under way, since the logs keep a turbine's window in memory until its last kind has gone.
 func acrossTurbines(groups []sample.Group) []sample.Group {
-	return slices.SortedStableFunc(slices.Values(groups), func(a, b sample.Group) int { return cmp.Compare(a.Kind, b.Kind) })
+	groups = slices.Clone(groups)
+	for some := range slices.Chunk(groups, maxPulls) {
+		slices.SortStableFunc(some, func(a, b sample.Group) int { return cmp.Compare(a.Kind, b.Kind) })
+	}
+	return groups
 }
