@@ -18,7 +18,7 @@ import (
 func Changes(samples []Sample, guides []Course, kin []records.SensorID, terms Terms) records.Clock {
 	admin := records.LastAdminClock(terms.Clocks)
 	settled := max(terms.Settled, admin.At)
-	f := follower{guides: guides, kin: kin, clocks: terms.Clocks, admin: admin}
+	f := follower{sensor: terms.Sensor, guides: guides, kin: kin, clocks: terms.Clocks, admin: admin}
 	var changes []*Sample
 	originals := map[saying]*Sample{}
 	for i := range samples {
@@ -77,6 +77,7 @@ func MayFollowLater(clock records.Clock, guides []Course) bool {
 
 // follower dates one sensor's changes, each by the one before.
 type follower struct {
+	sensor records.SensorID
 	guides []Course
 	kin    []records.SensorID
 	clocks []records.Clock
@@ -146,6 +147,9 @@ func (f *follower) alone(s *Sample) sample.Time {
 	if len(f.guides) == 0 && f.followsHeartbeats(s) {
 		return s.Offset
 	}
+	if c := records.LastClock(f.clocks, f.sensor, s.Stamp); len(f.guides) == 0 && f.cameJustBefore(s, c) {
+		return c.Offset
+	}
 	const longestOvertaken = sample.Minute
 	mayBeDelayed := !InFuture(lag, own) && (f.last == nil || s.Stamp+own >= f.last.farm()-longestOvertaken)
 	switch {
@@ -164,6 +168,15 @@ func (f *follower) alone(s *Sample) sample.Time {
 // followsHeartbeats reports whether a change has the offset of a step back that the ledger has. With no periodic samples, only heartbeats can have shown that.
 func (f *follower) followsHeartbeats(s *Sample) bool {
 	return s.Offset > f.own()+Tolerance && slices.ContainsFunc(f.clocks, func(c records.Clock) bool { return c.Offset > 0 && c.Offset == s.Offset && c.At > f.admin.At })
+}
+
+// StepProvedWithin is how soon after a change heartbeats must have proved a step back, for it to follow that.
+const StepProvedWithin = 10 * sample.Second
+
+// cameJustBefore reports whether a change fits a step back that was proved just after it came. The clock may be nil.
+func (f *follower) cameJustBefore(s *Sample, c *records.Clock) bool {
+	isStep := c != nil && !c.ForAll() && c.Offset > max(0, f.own())+Tolerance && c.At > f.admin.At
+	return isStep && s.Arrived <= c.At && c.At-s.Arrived <= StepProvedWithin && OnTime(s.lag(), c.Offset)
 }
 
 // beside returns the piece of the sensor's clock that spans a change's stamp, or nil. After a step back two may. Then it is

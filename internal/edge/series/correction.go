@@ -228,6 +228,7 @@ func (c *corrector) dateChanges(shapes []Shape, moves sample.Kinds) {
 					samples[j].Newest = newest[message{gateway, s.source[i], samples[j].Arrived}]
 				}
 				guides := slices.Concat(c.guides[gateway], c.guides[0])
+				c.terms.Sensor = records.SensorOf(s.shape.Kind, uint16(i))
 				clock := dating.Changes(samples, guides, kin[gateway], c.terms)
 				c.Unsettled = c.Unsettled || dating.MayFollowLater(clock, guides)
 				for _, id := range c.lineages.idsOf(s.shape.Kind, i) {

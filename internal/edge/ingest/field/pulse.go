@@ -30,6 +30,7 @@ type pulse struct {
 	noted sample.Time // When this edge last told the ledger of a step.
 	// undecided has source times that count only if they prove to be a backlog's.
 	undecided []sample.Time
+	early     []earlyChange
 
 	// The rest is kept only if they are declared to come oldest first, and no periodic samples show their clock.
 	recent []sample.Time // The source times of the last.
@@ -138,18 +139,54 @@ func (t *turbine) dateBeatsOf(w *Write, p *Part, source uint32, clocks []records
 	if hasHeld {
 		step.follow(w, pulse)
 	}
+	if pulse.stepped {
+		t.followEarly(pulse, clocks, w.Arrived)
+	}
 	v.beats = append(v.beats, backlog...)
 	for i := range v.beats {
 		v.beats[i] = min(v.beats[i]+pulse.offset, w.Arrived)
 	}
 }
 
-// mayBeLive reports whether a change with an old time may be of a clock that has stepped back, with no periodic samples to show that.
-func (s *signer) mayBeLive(r *series.Reading) bool {
+// mayBeLiveBy returns the pulse by which a change with an old time may be of a clock that has stepped back, with no periodic samples to show that, or nil.
+func (s *signer) mayBeLiveBy(r *series.Reading) *pulse {
 	for _, source := range [...]uint32{r.Source, 0} {
-		if o := s.origins[lastvalue.Origin{Gateway: s.p.gateway, Source: source}]; o != nil && o.pulse.newest != 0 {
-			return o.signs == "" && (o.pulse.lag > tolerance || o.pulse.fell) && !o.pulse.pause.Has(r.Time)
+		o := s.origins[lastvalue.Origin{Gateway: s.p.gateway, Source: source}]
+		if o == nil || o.pulse.newest == 0 {
+			continue
+		}
+		if o.signs == "" && (o.pulse.lag > tolerance || o.pulse.fell) && !o.pulse.pause.Has(r.Time) {
+			return &o.pulse
+		}
+		break
+	}
+	return nil
+}
+
+// earlyChange came before heartbeats could prove that their clock had stepped back.
+type earlyChange struct {
+	sensor         records.SensorID
+	stamp, arrived sample.Time
+}
+
+// await remembers such a change for as long as that proof may take.
+func (p *pulse) await(sensor records.SensorID, stamp, arrived sample.Time) {
+	const most = 4096
+	if len(p.early) > 0 && arrived-p.early[0].arrived > dating.StepProvedWithin {
+		p.early = slices.DeleteFunc(p.early, func(c earlyChange) bool { return arrived-c.arrived > dating.StepProvedWithin })
+	}
+	if !p.stepped && len(p.early) < most {
+		p.early = append(p.early, earlyChange{sensor, stamp, arrived})
+	}
+}
+
+// followEarly proposes a step's offset for those that fit it. Their primary then moves them. It needs the turbine's lock.
+func (t *turbine) followEarly(p *pulse, clocks []records.Clock, now sample.Time) {
+	for _, early := range p.early {
+		if c, found := followStep(clocks, early.sensor, []sample.Time{early.stamp}, stepBack{p.offset, p.flush}, early.arrived); found {
+			c.Turbine, c.Sensors, c.At, c.Spares = t.id, []records.SensorID{early.sensor}, now, true
+			t.clocks.unsaved, clocks = records.AddClock(t.clocks.unsaved, c), records.AddClock(clocks, c)
 		}
 	}
-	return false
+	p.early = nil
 }

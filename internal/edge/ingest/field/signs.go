@@ -198,8 +198,9 @@ func (s *signer) markCurrent() {
 			if last := s.repeats[reporter{s.p.gateway, records.SensorOf(kind, r.Sensor)}]; last.times > 0 && last.is(*r) || isLive() {
 				r.Traits |= lastvalue.Current
 			}
-			if s.mayBeLive(r) {
+			if pulse := s.mayBeLiveBy(r); pulse != nil {
 				r.Traits |= lastvalue.Unguided
+				pulse.await(records.SensorOf(kind, r.Sensor), r.Time, s.w.Arrived)
 			}
 		}
 	}

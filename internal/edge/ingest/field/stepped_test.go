@@ -51,7 +51,7 @@ func TestAStepBackIsForgottenOnceTheClockIsPutRight(t *testing.T) {
 	})
 }
 
-func TestAChangeInTheWriteOfAStepBackIsMarked(t *testing.T) {
+func TestAChangeInTheWriteOfAStepBackIsMarkedAndThenMoved(t *testing.T) {
 	for _, edge := range []int{0, 1} {
 		withSite(t, func(s *site) {
 			const step = -sample.Hour
@@ -71,8 +71,11 @@ func TestAChangeInTheWriteOfAStepBackIsMarked(t *testing.T) {
 				s.Fatal(err)
 			}
 			s.beat(20, step)
-			s.redate()
 			s.expectStop(30, "0 order_unknown")
+			s.redate()
+			s.expectStop(16, "0")
+			s.expectStop(18, "1")
+			s.expectStop(30, "1")
 		})
 	}
 }

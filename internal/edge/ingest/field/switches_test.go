@@ -103,7 +103,7 @@ func TestAChangeLongAfterAStepBackHasItsOffset(t *testing.T) {
 }
 
 func TestChangesFollowTheirHeartbeatsStepBack(t *testing.T) {
-	for after, want := range map[int]string{1: "0 order_unknown", 5: "1"} {
+	for after, want := range map[int]string{1: "1", 5: "1"} {
 		withSite(t, func(s *site) {
 			const step = -37 * second
 			s.beat(45, 0)
@@ -112,6 +112,8 @@ func TestChangesFollowTheirHeartbeatsStepBack(t *testing.T) {
 			s.keep(at(stop, sample.Now()+step, 1))
 			s.beat(60, step)
 			s.redate()
+			s.expectStop(sample.Time(44+after), "0")
+			s.expectStop(sample.Time(46+after), want)
 			s.expectStop(60, want)
 		})
 	}
