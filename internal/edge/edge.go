@@ -111,6 +111,7 @@ type Edge struct {
 	counters ingest.Counters
 	stalls   ingest.Stalls
 	intake   intake
+	holders  holders
 	headroom headroom
 	gate     *ingest.Gate
 	backlogs *mesh.Backlogs

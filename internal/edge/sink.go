@@ -121,6 +121,9 @@ func (s sink) Add(ctx context.Context, gateway string, e log.Entry, kept func())
 		s.claim(table, gateway, &e)
 	}
 	s.intake.count(&e)
+	if e.Twin {
+		e = *s.withOldCopiesUnheard(ctx, table, &e)
+	}
 	return s.keeper.Keep(ctx, e, kept)
 }
 

@@ -43,13 +43,6 @@ func TestKnownAGatewayThatWaitsGetsAlertsFromALoneEdge(t *testing.T) {
 // The rest have a quorum, so two edges are down when the alert is handed back.
 func TestKnownAPartedEdgesReturnClearsADeadOneOfAGap(t *testing.T) { partedBesideADeadEdge(t, 5, 3) }
 
-// The first edge gets its lane back while the leg lags. Its log lacks the first copies.
-func TestKnownATwinsCopiesHideNoSilenceAfterAHandBack(t *testing.T) {
-	s := silentTwin(secondFeed{holds: 25 * second}, 20*second)
-	s.add(away(kill, 1, 15_000, 35_000))
-	play(t, s, nil, nil)
-}
-
 // The wind is high for four seconds, but for half a second whose samples come late. With milliseconds, the alert names those.
 func TestKnownAnAlertNamesTheOvertakenRestOfARoundedSecond(t *testing.T) {
 	playHandFedAt(t, 10, false, []string{"read wind speed | alert if above 30 for 3s"}, func(h *handFed) {

@@ -24,3 +24,10 @@ func TestATwinsLaggingCopiesHideNoSilence(t *testing.T) {
 		}
 	}
 }
+
+// The first edge gets its lane back while the leg lags. Its log lacks the first copies.
+func TestATwinsCopiesHideNoSilenceAfterAHandBack(t *testing.T) {
+	s := silentTwin(secondFeed{holds: 25 * second}, 20*second)
+	s.add(away(kill, 1, 15_000, 35_000))
+	play(t, s, nil, nil)
+}
