@@ -19,3 +19,5 @@ An independent test of the fix found that a device which is born again in a move
 **A second fix.** With no birth there is no `bdSeq`, so one in 256 of the moves that lose messages passed for whole. Numbers now follow on only if the first message's stamp leaves no hole of 16 times the node's longest recent pause (`field.LeavesAHole`). The stories "move that loses a round" and "long move" of that test show both sides, and the first failed before.
 
 **Left.** A node that is mostly quiet, and loses just 256 messages in a burst, gives the same input as one that sent none.
+
+`TestKnownAQuietNodesMoveThatLosesARoundIsSeen` shows what is left, as an expected failure.

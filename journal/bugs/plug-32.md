@@ -13,3 +13,5 @@
 **Test.** `TestAFailureAndItsReturnThatNothingDatesLeaveTheValueUnsure`.
 
 **Cost.** With no signs of life, a live failure that is shorter than a flush gets that mark too. A heartbeat avoids it.
+
+`TestKnownAFailureAndItsReturnInTwoWritesLeaveTheValueUnsure` shows what is left, as an expected failure.

@@ -11,12 +11,15 @@
 | `trends export` refused epoch times | Every command takes them | `TestATimeMayBeInEpochSecondsOrMilliseconds` |
 | Change a limit rewrote a gate's equal number in a name or message | A clause that tells of the gate keeps it | `TestWhatANameSaysOfAGateStays` |
 | The audit log called a removal of trends an import | It says which | `TestAFileOfTrendsIsPreviewedAndThenStored` |
+| `32766,32767` was read as one mark for no value, and a false alert followed | A mark that could be two is refused | `TestTwoMarksWithOnlyACommaBetweenThemAreRefused` |
+| A responder of one farm saw the name of another's failing receiver | A receiver of only others' rules is left out | `TestALimitedAccountHearsOfNoReceiverThatTakesOnlyOthersRules` |
+| `doctor` said nothing of a stopped upgrade | It warns | `TestAStoppedUpgradeIsAWarning` |
+| The list of rules said "No alerts" of one that records | It counts its recordings | None |
 
-The finders' stories of those pass on real processes.
+The finders' stories of the first seven pass on real processes.
 
 **Open,** with no fix tried:
 
-- Two marks for no value with a comma between them are read as one number.
-- Fleet's words for an upgrade or a change of settings can be stale, and `doctor` says nothing of a stopped upgrade.
-- A responder of one farm sees the name of another's failing receiver.
-- Some dialogs refuse every Save after somebody else's, some advice on rules is wrong, and narrow screens cut off buttons.
+- Fleet's words for an upgrade or a change of settings can be stale.
+- Some dialogs refuse every Save after somebody else's, and narrow screens cut off buttons.
+- Some advice on rules is wrong: `TestKnownTheAdviceOnABareIntervalCanBeTaken`.

@@ -9,3 +9,5 @@ A trial of running the fleet found it, with a build whose tasks take no input. A
 **Test.** `TestAProgramWhoseRulesStandStillGoesBackAtOnce`, `TestAnEdgeStandsStillOnlyIfMostOfItsTasksDo`.
 
 **Cost.** Those turbines' alerts are still over a minute late. The check is in the program on trial, so one that breaks the check too is left to the launcher's limit.
+
+`TestKnownAnEdgeThatJudgesNothingIsFoundOutInSeconds` shows what is left, as an expected failure.

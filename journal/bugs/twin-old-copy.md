@@ -8,11 +8,12 @@
 
 **A wrong guess:** that this is only lateness, since `silent` goes by when samples arrived. But the same arrivals ring or don't, by whether an edge fails. That breaks promise 8.
 
-**Fix, in part.** The primary looks for such first copies in its log (`edge/keep/oldtwins.go`). It can't tell that those are on two disks, so it logs the later copy, but as a `Last` sample, which no release hears if it is late.
+**Fix.** The primary looks for such first copies in its log (`edge/keep/oldtwins.go`). It can't tell that those are on two disks, so it logs the later copy, but as a `Last` sample, which no release hears if it is late.
 It reads only for an entry that begins before the end of what it has forgotten or was given as the standby.
 
 **Tests.** `TestATwinsLaggingCopiesHideNoSilence` and `TestATwinsBacklogThatComesInOrderIsLookedForInNoLog`.
 
 **Cost.** A read of the log for each entry of a leg that lags so far, and of a twin's backlog that comes after live samples.
 
-**Still open** where the new primary was not the standby, as when an edge that has returned gets its lane back: `TestKnownATwinsCopiesHideNoSilenceAfterAHandBack`. It would have to ask other edges before it logs each entry.
+**A second fix,** for a new primary that was not the standby, as when an edge that has returned gets its lane back. The edge that takes a late copy from before then reads all the logs for its first copies, and marks it in the same way (`edge/oldcopies.go`). `TestATwinsCopiesHideNoSilenceAfterAHandBack` failed before.
+That costs a round trip for each such entry. A failover to the standby, and a backlog from a blackout, need none.

@@ -19,3 +19,5 @@
 **Tests.** `TestATwinsArrivalsAreKeptInOrderButDoNotFollowAFastEdge` fails without the fix. `TestTheFarmsTimeDoesNotStepWithOneEdgesClock` is for a primary that is the wrong one. On real processes, the finder's story fails without the fix and passes with it, with a minute and with 8 s. A limit that was passed just after the step rang once for each turbine, at its right time.
 
 **What is left,** by reading. First copies that the fast edge takes in those 1.5 s keep their late arrivals. An error of up to 5 s is still followed, so a shorter `silent` can ring. In a farm of two edges, a primary that is itself the fast one has nothing to outvote it.
+
+`TestKnownATwinsArrivalsFollowNoEdgeThatIsSecondsAhead` shows what is left, as an expected failure.

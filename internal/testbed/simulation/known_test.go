@@ -6,8 +6,10 @@ import (
 	"fmt"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/windsnap/windsnap/api"
+	"github.com/windsnap/windsnap/internal/base/must"
 	"github.com/windsnap/windsnap/internal/sample"
 	"github.com/windsnap/windsnap/internal/testbed/sim"
 )
@@ -85,4 +87,18 @@ func TestKnownAGapIsNotPutDownToEdgesThatHaveLongBeenBack(t *testing.T) {
 			r.at(from, func() { r.at(280*second, r.cut(gatewayAddr(1, 1, 1), r.groups[1].machines[i].addr())) })
 		}
 	}, nil)
+}
+
+func TestKnownWhatAnEdgeIsShownIsOfNoUseAtHeadquarters(t *testing.T) {
+	play(t, small(), nil, func(r *run) {
+		own := r.token
+		r.token = must.Get(r.groups[0].api.AddToken(r.ctx, api.Token{Name: "ann", Role: api.Admin})).Secret
+		atFarm, atHQ := r.client(r.groups[1].machines...), r.client(r.groups[0].machines...)
+		r.token = own
+		time.Sleep(5 * time.Second)
+		_, farmErr := atFarm.Fleet(r.ctx)
+		if _, err := atHQ.Tokens(r.ctx); farmErr == nil && err == nil {
+			r.Errorf("the token that an edge has seen is an admin's at headquarters")
+		}
+	})
 }

@@ -36,3 +36,24 @@ func TestKnownAQuietNodesSwitchIsKnownThroughABridgesMove(t *testing.T) {
 		}
 	})
 }
+
+func TestKnownAQuietNodesMoveThatLosesARoundIsSeen(t *testing.T) {
+	onBench(t, func(b *bench) {
+		u := newUnasked(b)
+		u.connect()
+		u.play("fixed")
+		u.play("birth")
+		u.die(u.session)
+		for range 256 {
+			u.data(1, 0, true)
+		}
+		u.connect()
+		for range 8 {
+			u.publish(u.data(2, 0, false))
+			time.Sleep(time.Second)
+		}
+		if got := b.farm.Value(stopCommand, sample.Now()-sample.Second); got == "0" {
+			t.Errorf("the switch keeps its old value")
+		}
+	})
+}
