@@ -50,6 +50,10 @@ func (s *scheduler) awaitsHoldings(j *job) bool { return !s.known.Covers(j.Span)
 
 // inquiry returns the times about which headquarters must now be asked.
 func (s *scheduler) inquiry() (spans sample.Spans) {
+	if !s.mayInquire {
+		return nil
+	}
+	s.mayInquire = false
 	for _, j := range s.jobs {
 		if s.awaitsHoldings(j) && !s.inquired.Covers(j.Span) {
 			spans, s.inquired = spans.Add(j.Span), s.inquired.Add(j.Span)
@@ -71,5 +75,5 @@ func (s *scheduler) learn(holdings *records.Holdings) {
 		sh.taken, sh.saved, sh.filled = sh.taken.Union(spans), sh.saved.Union(spans), sh.filled.Union(spans)
 	}
 	s.noteSeams(holdings.Seams, 0)
-	s.known, s.inquired = s.known.Union(holdings.Of), s.inquired.Minus(holdings.Of)
+	s.known, s.inquired, s.mayInquire = s.known.Union(holdings.Of), s.inquired.Minus(holdings.Of), true
 }

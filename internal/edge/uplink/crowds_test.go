@@ -17,7 +17,7 @@ func TestOnlyAlertsThatComeTogetherAreAStorm(t *testing.T) {
 				all.Wants = append(all.Wants, want)
 			}
 		}
-		for _, j := range newScheduler(nil, func(sample.Group) float64 { return 1000 }).jobsOf(all, t0, groupsOf) {
+		for _, j := range newScheduler(nil, func(sample.Group) float64 { return 1000 }).jobsOf(all, nil, t0, groupsOf) {
 			if j.Weight >= cut.Heavy != isStorm {
 				t.Fatalf("%v s apart, one weighs %d", apart.Seconds(), j.Weight)
 			}
@@ -34,7 +34,7 @@ func TestLoneWindowsThatEndTogetherLeaveLessForTheirEnds(t *testing.T) {
 				all.Wants = append(all.Wants, want)
 			}
 		}
-		for _, j := range newScheduler(nil, func(sample.Group) float64 { return 1000 }).jobsOf(all, t0, groupsOf) {
+		for _, j := range newScheduler(nil, func(sample.Group) float64 { return 1000 }).jobsOf(all, nil, t0, groupsOf) {
 			now := j.Span.To - 2900*sample.Millisecond
 			if j.stop, _ = j.stops(now, roomyBits); (j.class(now, false) == satlink.Tail) != j.isBunched {
 				t.Fatalf("%v s apart, a piece of 3 s before the end has class %v", apart.Seconds(), j.class(now, false))

@@ -12,7 +12,7 @@ import (
 // reopen makes the spans wanted again in which late samples have come since it last looked.
 func (s *scheduler) reopen() {
 	s.again, s.late = map[sample.Group][]*job{}, map[sample.Group]sample.Spans{}
-	latest := s.edition
+	latest, reopened := s.edition, map[sample.Group]bool{}
 	for _, j := range s.jobs {
 		if j.Edition == 0 {
 			continue
@@ -24,11 +24,17 @@ func (s *scheduler) reopen() {
 			}
 			if j.Edition > s.edition {
 				s.reopenGroup(g, j)
+				reopened[g] = true
 			}
 		}
 		latest = max(latest, j.Edition)
 	}
 	s.edition = latest
+	for g := range reopened {
+		for _, j := range s.again[g] {
+			j.isPaid = j.isPaid && s.group(g).saved.Covers(j.Span)
+		}
+	}
 }
 
 func (s *scheduler) reopenGroup(g sample.Group, j *job) {

@@ -157,7 +157,7 @@ func (s *session) sendPiece(ctx context.Context, p *pull) error {
 	}
 	short, period := piece.WithoutRate()
 	short, timed := short.WithoutTimed()
-	if s.skills.TakesRounds && p.class == satlink.Tail && !p.doubted {
+	if s.skills.TakesRounds && !p.doubted && (p.class == satlink.Tail || len(piece.Data) < leastRound && !p.job.ByHand) {
 		short.Mark = told
 		return s.gather(ctx, p, meaning, records.Shipped{Piece: short, Period: period, Timed: timed})
 	}
@@ -182,10 +182,12 @@ func (s *session) sendPiece(ctx context.Context, p *pull) error {
 
 // sendFor sends the message of some pulls, which are of one round. It needs s.mu held.
 func (s *session) sendFor(up records.Up, pulls ...*pull) error {
-	message, class, rank := records.Marshal(up), pulls[0].class, pulls[0].rank
+	message, all := encode(&up), *pulls[0]
 	for _, p := range pulls {
-		p.message, p.number, p.isGathering, class, rank = message, up.N, false, class|p.flaggedClass(), min(rank, p.rank)
+		p.message, p.number, p.isGathering = message, up.N, false
+		all.class, all.rank, all.isCause = min(all.class, p.class), min(all.rank, p.rank), all.isCause || p.isCause
 	}
+	class, rank := all.flaggedClass(), all.rank
 	if len(s.overdue) > 0 {
 		chans.Signal(s.pump)
 	}
@@ -196,6 +198,14 @@ func (s *session) sendFor(up records.Up, pulls ...*pull) error {
 		return w.sendBothWays(message, class, rank, s.liveSpare(quietAfter))
 	}
 	return s.conn.Send(message, class, rank)
+}
+
+// encode compresses a message of pieces if it has gaps or notes. A backlog's can outweigh its samples, and repeat one another.
+func encode(up *records.Up) []byte {
+	if len(up.Notes) > 0 || up.Round != nil && len(up.Round.Gaps) > 0 || len(up.Pieces) > 0 && len(up.Pieces[0].Gaps) > 1 {
+		return records.Pack(up)
+	}
+	return records.Marshal(up)
 }
 
 // flaggedClass also says whether the piece is of causes, which a metered link carries too.

@@ -81,6 +81,9 @@ func (s *session) welcome(have []records.Have) {
 		s.scheduler.known = s.greeted
 		return
 	}
+	for _, j := range s.scheduler.jobs {
+		j.isReplaced = true
+	}
 	s.scheduler.resumed, s.scheduler.known = nil, nil
 	s.scheduler.cuts, s.relayed = nil, nil // Every job begins again.
 	s.scheduler.learn(&records.Holdings{Of: s.greeted, Have: have})

@@ -9,7 +9,8 @@ import (
 	"github.com/windsnap/windsnap/internal/snapshot/records"
 )
 
-// The last pieces of windows are as small as their envelopes. So those that come while the link is busy with earlier ones share a message.
+// The last pieces of windows are as small as their envelopes. So are gaps, and the slivers of a backlog.
+// Those that come while the link is busy with earlier ones share a message.
 
 const (
 	// A round gathers for as long as the link needs for what is ahead of it, within these limits.

@@ -50,7 +50,7 @@ var (
 type scheduler struct {
 	rate   func(sample.Group) float64 // Samples a second.
 	cuts   map[string]*shipment
-	jobs   []*job // By rank.
+	jobs   []*job // By rank, without those that are paid.
 	groups map[sample.Group]*shipped
 	pulls  map[*pull]bool
 	// promoted is those of which the link has yet to be told.
@@ -63,6 +63,7 @@ type scheduler struct {
 	debts   []*debt
 	// known is the times of which groups says all that headquarters has. It has been asked about those in inquired.
 	known, inquired sample.Spans
+	mayInquire      bool // Those or the jobs have changed.
 	// resumed, until the Welcome, has the only groups that may be shipped, and from when.
 	resumed map[sample.Group]sample.Time
 	// From staleFrom on, that holds only until a roundTrip after each group's time in nextStops.
@@ -108,6 +109,8 @@ type job struct {
 	// retryAt is the first retry that the pass has found in its spans. isReplaced says that its cut has a later revision.
 	retryAt    sample.Time
 	isReplaced bool
+	// isPaid says that it is of late samples, which headquarters has.
+	isPaid bool
 	// neededAt, for late samples, is the end of the first lone window that has them.
 	neededAt sample.Time
 	// firstEnd is that of a storm's windows, or zero. While those close, a piece may end anywhere from least on.
@@ -210,28 +213,53 @@ func (s *scheduler) group(g sample.Group) *shipped {
 }
 
 func (s *scheduler) setCuts(now sample.Time, cuts []*cut.Cut, groups func(*plan.Part) []sample.Group) {
-	old, oldJobs := s.cuts, s.jobs
-	s.cuts, s.jobs = make(map[string]*shipment, len(cuts)), make([]*job, 0, len(oldJobs))
-	hasMoreLate := false
+	old, hasOtherLate := s.cuts, false
+	s.cuts, s.jobs = make(map[string]*shipment, len(cuts)), make([]*job, 0, len(s.jobs))
 	for _, c := range cuts {
 		sh := old[c.ID]
 		if sh == nil || sh.Rev != c.Rev {
-			sh = &shipment{Cut: c, jobs: s.jobsOf(c, now, groups)}
-			sh.tasters, hasMoreLate = s.tasters(sh.jobs), hasMoreLate || slices.ContainsFunc(sh.jobs, (*job).isLate)
+			sh = &shipment{Cut: c, jobs: s.jobsOf(c, sh, now, groups)}
+			sh.tasters, hasOtherLate = s.tasters(sh.jobs), hasOtherLate || slices.ContainsFunc(sh.jobs, (*job).isLate)
 		}
 		s.cuts[c.ID], s.jobs = sh, append(append(s.jobs, sh.jobs...), sh.tasters...)
 	}
-	for _, j := range oldJobs {
-		j.isReplaced = true
+	for id, sh := range old {
+		if s.cuts[id] != sh {
+			for _, j := range slices.Concat(sh.jobs, sh.tasters) {
+				j.isReplaced, hasOtherLate = true, hasOtherLate || j.isLate()
+			}
+		}
 	}
-	for _, j := range s.jobs {
-		j.isReplaced = false
-	}
-	if s.hurryAt = 0; hasMoreLate || slices.ContainsFunc(oldJobs, func(j *job) bool { return j.isReplaced && j.isLate() }) {
+	if s.hurryAt = 0; hasOtherLate || old == nil { // A Welcome has every job begin again.
 		s.reopen()
 	}
+	s.mayInquire = true
 	s.findNextStops()
+	s.dropPaid()
 	s.sortJobs()
+}
+
+// dropPaid keeps a backlog's thousands of late spans out of every later look.
+func (s *scheduler) dropPaid() {
+	s.jobs = slices.DeleteFunc(s.jobs, func(j *job) bool { return j.isPaid })
+}
+
+// isPaid reports whether a job is of late samples, and headquarters has acknowledged them all.
+func (s *scheduler) isPaid(j *job) bool {
+	return j.isLate() && j.passed >= j.Span.To && !slices.ContainsFunc(j.groups, func(g sample.Group) bool { return !s.group(g).saved.Covers(j.Span) })
+}
+
+// newJob returns one for the want at some place in a cut. It takes over from the last revision's, if that was for the same late samples.
+func newJob(c *cut.Cut, at int, last *shipment, groups func(*plan.Part) []sample.Group) *job {
+	want := &c.Wants[at]
+	if last != nil && at < len(last.jobs) {
+		j := last.jobs[at]
+		isAlike := j.Edition == want.Edition && j.Replaces == want.Replaces && j.Span == want.Span && j.Exact == want.Exact
+		if j.isPaid && isAlike && slices.Equal(j.Turbines, want.Turbines) && slices.Equal(j.Kinds, want.Kinds) {
+			return &job{Want: *want, groups: j.groups, passed: j.passed, isPaid: true}
+		}
+	}
+	return &job{Want: *want, groups: groups(&want.Part)}
 }
 
 func (s *scheduler) sortJobs() {
@@ -241,10 +269,10 @@ func (s *scheduler) sortJobs() {
 
 // jobsOf weighs each want by all that its crowd wants, if that is more than its own picture.
 // A rule that fires on every turbine then doesn't hold up a lone alert.
-func (s *scheduler) jobsOf(c *cut.Cut, now sample.Time, groups func(*plan.Part) []sample.Group) []*job {
+func (s *scheduler) jobsOf(c *cut.Cut, last *shipment, now sample.Time, groups func(*plan.Part) []sample.Group) []*job {
 	jobs := make([]*job, len(c.Wants))
-	for i, want := range c.Wants {
-		jobs[i] = &job{Want: want, groups: groups(&want.Part)}
+	for i := range c.Wants {
+		jobs[i] = newJob(c, i, last, groups)
 	}
 	mostCauses := map[int]float64{} // By rule.
 	windows := loneWindows{}        // Late samples' crowds come after their rule's others.
@@ -336,13 +364,13 @@ func (j *job) class(now sample.Time, givesWay bool) satlink.Class {
 // keeps about room bytes ready for the link: queued gives those that the link has.
 func (s *scheduler) next(now sample.Time, room int, queued func(satlink.Class, int64) int) (pulls []*pull, wakeAt sample.Time) {
 	wakeAt = sample.Forever
-	full, causesWait := false, s.causesQueued(now, queued)
+	full, arePaid, causesWait := false, false, s.causesQueued(now, queued)
 	heldUp := s.causesWait != 0 && now-s.causesWait > causesPatience
 	for _, j := range s.jobs {
-		if s.awaitsHoldings(j) {
-			continue
-		}
 		if now >= j.wakeAt {
+			if s.awaitsHoldings(j) {
+				continue
+			}
 			var next sample.Time
 			j.stop, next = j.stops(now, s.linkBits)
 			next = j.closeNow(now, next, func() sample.Time { return s.timeFor(queued(satlink.Bulk, j.rank)) })
@@ -354,12 +382,17 @@ func (s *scheduler) next(now sample.Time, room int, queued func(satlink.Class, i
 				free := func() int { return room - queued(class, j.rank) - s.pullsAhead(j, class, now) }
 				if s.fill(j, now, class, free, &pulls) {
 					j.cursor, j.passed, j.wakeAt = 0, j.stop, min(next, now+rescanEvery, j.retryAt)
+					j.isPaid = s.isPaid(j)
+					arePaid = arePaid || j.isPaid
 				} else if class == satlink.Bulk {
 					full, causesWait = true, causesWait || s.goesFirst(j)
 				}
 			}
 		}
 		wakeAt = min(wakeAt, j.wakeAt)
+	}
+	if arePaid {
+		s.dropPaid()
 	}
 	if s.causesWait = cmp.Or(s.causesWait, now); !causesWait {
 		s.causesWait = 0
@@ -456,7 +489,7 @@ func (s *scheduler) fill(j *job, now sample.Time, class satlink.Class, room func
 func (s *scheduler) retry(p *pull, spans sample.Spans, at sample.Time) {
 	sh := s.group(p.group)
 	sh.retries = append(sh.retries, retry{spans.Minus(p.reclaimed), at})
-	if !p.job.isReplaced || p.job.Weight >= cut.Heavy {
+	if !p.job.isReplaced && !p.job.isPaid || p.job.Weight >= cut.Heavy {
 		p.job.wakeAt, p.job.retryAt = min(p.job.wakeAt, at), min(p.job.retryAt, at)
 		return
 	}
@@ -562,7 +595,7 @@ func (s *scheduler) saved(piece *records.Piece, edition uint64) {
 // forget drops what is known of times that no cut, open or to come, can want.
 func (s *scheduler) forget(wanted sample.Spans) {
 	unwanted := wanted.Holes(sample.Span{To: sample.Forever})
-	s.known = s.known.Minus(unwanted)
+	s.known, s.mayInquire = s.known.Minus(unwanted), true
 	s.writeOff(unwanted)
 	for g, sh := range s.groups {
 		sh.taken, sh.saved, sh.open = sh.taken.Minus(unwanted), sh.saved.Minus(unwanted), sh.open.Minus(unwanted)

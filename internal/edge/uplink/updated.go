@@ -111,8 +111,10 @@ func (s *scheduler) writeOff(forgotten sample.Spans) {
 		return
 	}
 	var wanted sample.Spans // By cuts that may be newer than the choice of those times.
-	for _, j := range s.jobs {
-		wanted.Put(j.Span)
+	for _, sh := range s.cuts {
+		for _, j := range sh.jobs {
+			wanted.Put(j.Span)
+		}
 	}
 	forgotten = forgotten.Minus(wanted)
 	for _, d := range s.debts {
