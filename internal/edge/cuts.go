@@ -43,7 +43,8 @@ func (e *Edge) runCuts(ctx context.Context) {
 			if cuts == nil {
 				continue // A cut is read by the routing that came with it, which signals again.
 			}
-			sched.Do(ctx, func() { wanted = wanting.Of(cuts) })
+			// Pulls are due from their windows' starts, and each new window's wait for this.
+			sched.Do(sched.By(ctx, sched.Snapshots, time.Unix(0, 0)), func() { wanted = wanting.Of(cuts) })
 			e.sources.SetWanted(wanted, cuts.LateAt)
 			chans.Sleep(ctx, cutsPause+chans.GatherAfter(began))
 		case <-pins:

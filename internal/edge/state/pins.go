@@ -161,8 +161,13 @@ func (s *State) pinInputsOf(pins Pins, slot Slot, now sample.Time) {
 	}
 }
 
-// PinNotices adds what some alerts will ask for once they are committed.
+// PinNotices adds what some alerts will ask for once they are committed. A storm's mostly ask for the same groups, which are listed once.
 func (s *State) PinNotices(pins Pins, notices []Notice) {
+	type asked struct {
+		plan.Part
+		catalog *catalog.Catalog
+	}
+	var parts []asked
 	for i := range notices {
 		alert := &notices[i].Alert
 		if alert.ByHand != nil {
@@ -179,12 +184,22 @@ func (s *State) PinNotices(pins Pins, notices []Notice) {
 		window := plan.Window(alert.Time)
 		window.From -= plan.Lead
 		for _, part := range rule.Plan.Scope(cat, s.Farm, alert.Key, window, alert.DataFrom) {
-			if part.Farm != s.Farm {
-				continue
+			like := slices.IndexFunc(parts, func(have asked) bool {
+				isAlike := have.catalog == cat && have.Exact == part.Exact && !have.Span.Clip(part.Span).Empty()
+				return isAlike && slices.Equal(have.Turbines, part.Turbines) && slices.Equal(have.Kinds, part.Kinds)
+			})
+			switch {
+			case part.Farm != s.Farm:
+			case like < 0:
+				parts = append(parts, asked{part, cat})
+			default:
+				parts[like].Span = parts[like].Span.Hull(part.Span)
 			}
-			for _, g := range part.Groups(cat) {
-				pins.add(g, part.Span)
-			}
+		}
+	}
+	for _, part := range parts {
+		for _, g := range part.Groups(part.catalog) {
+			pins.add(g, part.Span)
 		}
 	}
 }
