@@ -35,9 +35,9 @@ func (sh *shipped) reclaim(span sample.Span) {
 	}
 }
 
-// splitSaved has the rest of a span taken again, if a part that was reclaimed has been saved during its pull. It reports whether it did.
+// splitSaved has the rest of a span taken again, if a part that was reclaimed has been saved or doubted during its pull. It reports whether it did.
 func (s *scheduler) splitSaved(p *pull, now sample.Time) bool {
-	if !s.group(p.group).saved.Meets(p.span) {
+	if sh := s.group(p.group); !sh.saved.Meets(p.span) && (p.doubted || !sh.doubted.Meets(p.span)) {
 		return false
 	}
 	delete(s.pulls, p)

@@ -43,9 +43,10 @@ func (s *scheduler) reopenGroup(g sample.Group, j *job) {
 	if !j.Replaces {
 		spans = spans.Minus(sh.filled)
 	}
+	var pulled sample.Spans
 	for p := range s.pulls {
 		if p.group == g {
-			spans = spans.Minus(sh.saved.Holes(p.span)) // Its edition will show whether it has the late samples.
+			pulled = pulled.Union(sh.saved.Holes(p.span))
 		}
 	}
 	for _, sent := range sh.unanswered {
@@ -55,9 +56,10 @@ func (s *scheduler) reopenGroup(g sample.Group, j *job) {
 	}
 	// While a backlog is read, the ledger lists more of it many times a second. What is still to come is left to its retry.
 	spans = spans.Minus(sh.promised())
+	sh.doubt(spans)             // A snapshot by hand may have sent what is being pulled.
+	spans = spans.Minus(pulled) // Their editions will show whether they have the late samples.
 	sh.taken, sh.saved = sh.taken.Minus(spans), sh.saved.Minus(spans)
 	sh.open = sh.open.Minus(spans)
-	sh.doubt(spans)
 	sh.startOver(spans)
 }
 

@@ -36,3 +36,27 @@ func TestAPieceByHandLeavesAReclaimedSpanDoubted(t *testing.T) {
 		t.Errorf("headquarters must be asked first; got %+v", pulls)
 	}
 }
+
+// Late samples outdate a piece by hand that is on its way, while an alert pulls the same span.
+func TestAReclaimedSpanThatHasCrossedIsCheckedAndNotSentAgain(t *testing.T) {
+	asked, alert, g := cutOf("hand", 1, 0, 1), cutOf("a", 1, 0, 1), sample.Group{Turbine: 1}
+	asked.Wants[0].ByHand = true
+	groups := func(*plan.Part) []sample.Group { return []sample.Group{g} }
+	d := drive(40*second, nil, asked)
+	byHand := d.ask()[0]
+	piece := records.Piece{Group: g, Span: byHand.span}
+	d.pulled(byHand, &piece, 0, d.now)
+	d.setCuts(d.now, []*cut.Cut{asked, alert}, groups)
+	forAlert := d.ask()[0]
+
+	late := reopened(true)
+	late.Wants[0].Span = piece.Span
+	d.setCuts(d.now, []*cut.Cut{asked, late}, groups)
+	d.saved(&piece, 0)
+	if !d.splitSaved(forAlert, d.now) {
+		t.Fatal("the alert's piece goes unchecked")
+	}
+	if pulls := d.ask(); len(pulls) != 1 || !pulls[0].doubted || pulls[0].span != piece.Span {
+		t.Errorf("headquarters must be asked first; got %+v", pulls)
+	}
+}
