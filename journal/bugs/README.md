@@ -7,13 +7,12 @@ With "No wrong answer", what is left concerns only tests, cost or reach. Open on
 | Bug | What goes wrong | State |
 |---|---|---|
 | [seed-72011202](seed-72011202.md) | switches that a gateway loses with its name are put down to the source or the farm | Open |
-| [backlog-bytes](backlog-bytes.md) | samples cross the link again | Open |
 | [held-silence](held-silence.md) | silences ring for gateways that the farm holds back | Open |
 | [outside-4](outside-4.md) | one slow OPC UA node delays the whole turbine, and raises a false silence | Open |
 | [sec-1](sec-1.md) | a credential that is used at a farm works at headquarters | Open |
 | [slow-not-dated](slow-not-dated.md) | after a failover, a slow sensor's record is `not_dated` | Open |
 | [steady-step](steady-step.md) | a steady sensor's record lists no step of its clock | Open |
-| [verge-2](verge-2.md) | headquarters' memory grows while a farm that others save from is away | Open |
+| [backlog-bytes](backlog-bytes.md) | samples cross the link again | Mended in part |
 | [small-words](small-words.md) | small faults of the tools and pages | Mended in part |
 | [course-words](course-words.md) | a slow fault's course, the event log and the grid report say some untrue things | Mended in part |
 | [wallclock-5](wallclock-5.md) | edges that start with their clocks behind lose a field gateway's alerts | Mended in part |
@@ -54,6 +53,7 @@ With "No wrong answer", what is left concerns only tests, cost or reach. Open on
 | [drawn-815](drawn-815.md) | a fast clock's samples are misdated near its step | Mended in part |
 | [starved-step](starved-step.md) | a clock's step back on starved edges is dated late | Open |
 | [rounded-slow](rounded-slow.md) | samples with rounded times are doubled, marked or left out | Mended, but for a limit |
+| [verge-2](verge-2.md) | headquarters' memory grows while a farm that others save from is away | Mended |
 | [hinge-5](hinge-5.md) | a case's export gives two sensors one name | Mended |
 | [steward-4](steward-4.md) | a line that is cut inside a number is stored | Mended |
 | [latch-8](latch-8.md) | after the link's outage, separate alerts are in no message | Mended |

@@ -6,4 +6,8 @@
 
 **Cause.** A job keeps all its blocks' tracks while any part is awaited, for up to 30 days.
 
-**Open.** No fix has been tried. A whole block's tracks could be dropped, and read again for the next record.
+**Fix.** A block that lacks nothing drops its tracks, once each of its alerts has a record and it has had no piece for a minute (`judge/rest.go`). Its sheet is all that the next revision needs. A later piece has the tracks read again.
+
+An alert still keeps its row, each block's list of groups, and its sheets. The memory of a real headquarters was not measured again.
+
+**Tests.** `TestARecordThatWaitsForOneFarmKeepsLittleOfTheOthers` fails without it. `TestAPieceReachesAShareThatHasLongBeenWhole` holds the other side.
