@@ -9,7 +9,7 @@
 - If the edges were restarted in turn, the others' diaries said that the farm had been listening. The time was then not even `farm_down`, and a false silence was confirmed.
 - A review that was under way as the alert came back from headquarters took it for absent, though it had never weighed it. The next review then didn't either. That could befall any alert of an edge that is apart.
 
-**Fix.** An alert of a time in which the farm seems to have been down stands if none of its input has a sample then (`flow/apart.go`), and that time is listed as unjudged. Samples that were moved, and a gap that its source has declared, still withdraw it.
+**Fix.** An alert of a time in which the farm seems to have been down stands if none of its input has a sample then (`flow/apart.go`). If edges read those sensors themselves, so that nobody sends them again, that time is listed as unjudged. Samples that were moved, and a gap that its source has declared, still withdraw it.
 What an edge tells of its life ends where its disk failed, until that mends (`presence.KeptDiary`). A review leaves alone such an alert if it was not told of it.
 
 **Wrong guesses.** That any hole in its look-back should spare it: the tasks' random mishaps then kept false alerts. And to go by when the alert was raised. An edge whose disk is still full hands over samples from its memory after the quorum's return, and is then restarted too.

@@ -52,9 +52,13 @@ func (r *run) unkeptThrough(believed *finding) (end sample.Time) {
 }
 
 // declareUnkept lists that time as unjudged, since an alert has shown that the farm had samples then.
-func (r *run) declareUnkept() {
+// A gateway would send those again, and an edge that is away may bring them back.
+func (r *run) declareUnkept(believed *finding) {
+	isSent := func(g sample.Group) bool {
+		return len(r.catalog.Kinds[g.Kind].Nodes)+len(r.catalog.Kinds[g.Kind].Registers) == 0
+	}
 	for _, span := range r.deaf {
-		if span.Has(r.done) {
+		if span.Has(r.done) && !believed.isApart && !slices.ContainsFunc(r.raw, isSent) {
 			r.unjudged = r.unjudged.Add(span)
 		}
 	}

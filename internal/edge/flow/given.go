@@ -141,7 +141,7 @@ func (r *run) passStart(believed *finding) {
 	f := &finding{Finding: believed.Finding, id: believed.id, restless: believed.Time, belief: believed.belief, isApart: believed.isApart}
 	f.Ended, f.EndUnsure, f.Unchecked, f.Waited, f.Unproven = 0, false, false, nil, true
 	if r.raise(f); r.unkeptThrough(believed) != 0 {
-		r.declareUnkept()
+		r.declareUnkept(believed)
 	}
 	r.stages.Begin(r.episode(f.Key), max(r.done, lacking))
 }
