@@ -16,7 +16,6 @@ With "No wrong answer", what is left concerns only tests, cost or reach. Open on
 | [small-words](small-words.md) | small faults of the tools and pages | Mended in part |
 | [course-words](course-words.md) | a slow fault's course, the event log and the grid report say some untrue things | Mended in part |
 | [wallclock-5](wallclock-5.md) | edges that start with their clocks behind lose a field gateway's alerts | Mended in part |
-| [twin-old-copy](twin-old-copy.md) | a twin's old copies hide a silence | Mended in part |
 | [reader-away](reader-away.md) | the time in which no edge reads a turbine is put down to its source | Mended in part |
 | [brink-2](brink-2.md) | a rule of silence unpacks a whole backlog, and an edge passes 4 GiB | Mended in part |
 | [brink-3](brink-3.md) | a backlog of over 10 minutes has every sample dated again | Mended in part |
@@ -53,6 +52,7 @@ With "No wrong answer", what is left concerns only tests, cost or reach. Open on
 | [drawn-815](drawn-815.md) | a fast clock's samples are misdated near its step | Mended in part |
 | [starved-step](starved-step.md) | a clock's step back on starved edges is dated late | Open |
 | [rounded-slow](rounded-slow.md) | samples with rounded times are doubled, marked or left out | Mended, but for a limit |
+| [twin-old-copy](twin-old-copy.md) | a twin's old copies hide a silence | Mended |
 | [verge-2](verge-2.md) | headquarters' memory grows while a farm that others save from is away | Mended |
 | [hinge-5](hinge-5.md) | a case's export gives two sensors one name | Mended |
 | [steward-4](steward-4.md) | a line that is cut inside a number is stored | Mended |
