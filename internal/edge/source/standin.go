@@ -73,17 +73,27 @@ func (s *Stages) answerStandIn(ctx context.Context, request standInRequest) (rep
 	if len(channels) == 0 || span.Empty() {
 		return nil, nil
 	}
-	lane := s.table.Load().LaneOf(channels[0].group).Kinds
-	if request.IsPrimaryLate {
-		s.Keeper.Rescue(ctx, request.Turbine, lane)
-	}
-	had := s.Keeper.Local(query).Entries
-	if slices.ContainsFunc(had, func(e log.Entry) bool { return e.Form != log.Batch }) {
-		if replies = recordFieldEnds(ctx, channels, had, span); len(replies) == 0 {
-			s.Keeper.Bypass(ctx, request.Turbine, lane) // Its gateway may be waiting for an answer.
+	var had []log.Entry
+	var isField bool
+	record := func() {
+		had = s.Keeper.Local(query).Entries
+		if isField = slices.ContainsFunc(had, func(e log.Entry) bool { return e.Form != log.Batch }); isField {
+			replies = recordFieldEnds(ctx, channels, had, span)
+		} else {
+			replies = recordBatchEnds(channels, had, span)
 		}
-	} else {
-		replies = recordBatchEnds(channels, had, span)
+	}
+	// A rescue makes strays, so it is only for what is lacking. Nothing shows that a change is.
+	if !request.IsPrimaryLate || !slices.ContainsFunc(channels, func(c *channel) bool { return c.shape.OnChange }) {
+		record()
+	}
+	lane := s.table.Load().LaneOf(channels[0].group).Kinds
+	if request.IsPrimaryLate && len(replies) < len(channels) {
+		s.Keeper.Rescue(ctx, request.Turbine, lane)
+		record()
+	}
+	if isField && len(replies) == 0 {
+		s.Keeper.Bypass(ctx, request.Turbine, lane) // Its gateway may be waiting for an answer.
 	}
 	if len(replies) == 0 {
 		return nil, nil
@@ -108,7 +118,9 @@ func (s *Stages) passingChannels(request standInRequest) (channels []*channel) {
 		if int(kind) >= len(l.table.Catalog.Kinds) || !l.cutsWant[g].Covers(request.Span) {
 			continue
 		}
-		channels = append(channels, l.newChannel(g, route.Tenure{}))
+		c := l.newChannel(g, route.Tenure{})
+		c.heldFrom = sample.Forever // A standby's word holds only with a quorum in reach.
+		channels = append(channels, c)
 	}
 	return channels
 }
