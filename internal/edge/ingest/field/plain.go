@@ -5,7 +5,7 @@ import (
 	"github.com/windsnap/windsnap/internal/sample"
 )
 
-// Nearly every sample is plain: it is live, has a likely time, and is of a periodic sensor that no former catalogue bears on.
+// Nearly every sample is plain: it is live or replayed, has a likely time, and is of a periodic sensor that no former catalogue bears on.
 
 // Memo remembers what one name means, for a caller that keeps the name. The zero Memo is ready for use.
 type Memo struct {
@@ -50,7 +50,7 @@ func (w *Write) AddAgain(place int, p *Part, name []byte, memo *Memo, r *Reading
 
 // addPlain reports false, and adds nothing, for a sample that is not.
 func (w *Write) addPlain(p *Part, of *Memo, r *Reading) bool {
-	if !of.isPeriodic || r.Mode != Live || r.Time <= p.plainAfter || r.Time > year2200 || p.misnamed || w.refusing || w.mayBeReplay || r.Guess == undeclaredZero || w.count >= MaxReadings {
+	if !of.isPeriodic || r.Mode != Live && r.Mode != Replayed || r.Time <= p.plainAfter || r.Time > year2200 || p.misnamed || w.refusing || w.mayBeReplay || r.Guess == undeclaredZero || w.count >= MaxReadings {
 		return false
 	}
 	w.count++
@@ -63,6 +63,8 @@ func (w *Write) addPlain(p *Part, of *Memo, r *Reading) bool {
 	kept := &(*list)[len(*list)-1] // It is filled in place, since copying a value that was just written stalls the processor.
 	kept.Time, kept.Value, kept.Source, kept.Sensor, kept.Quality = r.Time, r.Value, r.Source.id|uint32(r.Age), of.sensor, p.rows[of.kind].QualityOf(r.Value, r.Quality)
 	kept.Status, kept.Session, kept.Catalog, kept.Guess = r.Status, r.Session, p.catalog, r.Guess
-	p.sources |= r.Source.id
+	if p.sources |= r.Source.id; r.Mode == Replayed {
+		p.noteReplayed(r.Time)
+	}
 	return true
 }

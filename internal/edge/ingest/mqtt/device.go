@@ -49,6 +49,12 @@ type declared struct {
 	members        map[uint64]*declared // Those of a template that have aliases.
 }
 
+func (m *declared) note(read *metric, value float64) {
+	if !read.historical || 0 < m.valueAt && m.valueAt < read.millis {
+		m.value, m.valueAt = value, read.millis
+	}
+}
+
 func (m *declared) addMember(alias uint64, member *declared) {
 	if m.members == nil {
 		m.members = map[uint64]*declared{}
@@ -201,7 +207,7 @@ func (d *device) read(h hand, m *incoming, how reading) outcome {
 	r := &reader{hand: h, reading: how, d: d, m: m}
 	r.oldestByAlias = noneByAlias
 	h.w.SentAt(timeOf(m.millis))
-	m.eachMetric(r.take)
+	m.eachMetricLeft(r.take, r.takeBrief)
 	h.w.SentAt(field.NoTime)
 	return r.outcome
 }
@@ -349,9 +355,7 @@ func (d *device) add(h hand, part *field.Part, m *metric, mode field.Mode, guess
 	var err error
 	r.Value, err = m.value()
 	if err == nil {
-		if last := m.declared; !m.historical || 0 < last.valueAt && last.valueAt < m.millis {
-			last.value, last.valueAt = r.Value, m.millis
-		}
+		m.declared.note(m, r.Value)
 		h.w.AddAgain(h.place, part, m.name, &m.declared.memo, &r)
 	} else if h.w.Knows(part, m.name) {
 		h.w.RefuseSample(h.place, part, m.name, r.Time, fmt.Errorf("%.80q: %w", m.name, err))

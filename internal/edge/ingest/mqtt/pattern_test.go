@@ -75,7 +75,10 @@ func compareItems(t *testing.T, w *field.Write, first, second scanner) {
 
 func FuzzABriefMetricIsReadAsAnyOther(f *testing.F) {
 	const millis = "\x18\x80\xa4\xb1\xad\xae\x34"
-	for _, seed := range []string{"\x10\x01" + millis + "\x65abcd", "\x10\x81\x01" + millis + "\x20\x0a\x69abcdefgh"} {
+	for _, seed := range []string{
+		"\x10\x01" + millis + "\x65abcd", "\x10\x81\x01" + millis + "\x20\x0a\x69abcdefgh",
+		"\x10\x01" + millis + "\x65abcd\x28\x01", "\x10\x01" + millis + "\x20\x0a\x28\x01\x69abcdefgh",
+	} {
 		if !new(metric).parseBrief([]byte(seed)) {
 			f.Errorf("%x is not brief", seed)
 		}

@@ -189,14 +189,20 @@ func unpack(packed []byte) (data []byte, err error) {
 }
 
 // eachMetric visits the metrics, each with the error that reading it gave. One is good until the next.
-func (m *message) eachMetric(visit func(*metric, error)) {
+func (m *message) eachMetric(visit func(*metric, error)) { m.eachMetricLeft(visit, nil) }
+
+// eachMetricLeft is eachMetric for a caller that can take some by itself. After each visit, take is given the data
+// that follows, and returns what it has left of that. It may be nil.
+func (m *message) eachMetricLeft(visit func(*metric, error), take func(data []byte) []byte) {
 	var each metric
 	var f protoField
 	var last lastProperties
 	for data := m.data; len(data) > 0; { // parseHeader has found the fields well formed.
 		if fields, rest, ok := cutMetric(data); ok {
-			data = rest
 			visit(&each, each.parse(fields, &last))
+			if data = rest; take != nil {
+				data = take(data)
+			}
 		} else if data = data[f.read(data):]; f.id == payloadMetric {
 			visit(&each, each.parse(f.bytes, &last))
 		}
@@ -265,37 +271,6 @@ func (m *metric) parse(data []byte, last *lastProperties) error {
 		return nil
 	}
 	return m.parseAny(data, last)
-}
-
-// parseBrief reads a metric that is just an alias, a time, perhaps a type, and a float or double. It leaves any other alone.
-func (m *metric) parseBrief(data []byte) bool {
-	// Both varints are read as eight bytes. So the alias may have two, and the time must have six, as all from 1971 to 2109 do.
-	const shortest = 2 + 7 + 5
-	if len(data) < shortest || data[0] != metricAlias<<3 {
-		return false
-	}
-	alias, n := shortVarint(binary.LittleEndian.Uint64(data[1:]))
-	if n > 2 || data[1+n] != metricTimestamp<<3 {
-		return false
-	}
-	millis, length := shortVarint(binary.LittleEndian.Uint64(data[2+n:]))
-	if length != 6 {
-		return false
-	}
-	var datatype uint64
-	if data = data[8+n:]; data[0] == metricDatatype<<3 && data[1] < 0x80 {
-		datatype, data = uint64(data[1]), data[2:]
-	}
-	switch {
-	case len(data) == 5 && data[0] == metricFloat<<3|byte(protowire.Fixed32Type):
-		m.valueField, m.bits = metricFloat, uint64(binary.LittleEndian.Uint32(data[1:]))
-	case len(data) == 9 && data[0] == metricDouble<<3|byte(protowire.Fixed64Type):
-		m.valueField, m.bits = metricDouble, binary.LittleEndian.Uint64(data[1:])
-	default:
-		return false
-	}
-	m.alias, m.hasAlias, m.millis, m.datatype = alias, true, millis, datatype
-	return true
 }
 
 func (m *metric) parseAny(data []byte, last *lastProperties) error {
