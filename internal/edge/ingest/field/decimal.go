@@ -72,10 +72,15 @@ func Digits(text []byte) (number uint64, count int) {
 }
 
 func eightDigits(word uint64) (number uint64, count int) {
-	word ^= 0x3030303030303030
+	word ^= zeroDigits
 	count = swar.First(swar.Above(word, 9))
-	word = word << uint(64-8*count) * (10<<8 + 1) >> 8 & 0x00ff00ff00ff00ff
-	return (word * (100<<16 + 1) >> 16 & 0x0000ffff0000ffff) * (10000<<32 + 1) >> 32, count
+	return worthOf(word << uint(64-8*count)), count
+}
+
+// worthOf takes a digit's value in each byte, the highest first.
+func worthOf(word uint64) uint64 {
+	word = word * (10<<8 + 1) >> 8 & 0x00ff00ff00ff00ff
+	return (word * (100<<16 + 1) >> 16 & 0x0000ffff0000ffff) * (10000<<32 + 1) >> 32
 }
 
 // TimeIn returns the time that is some units after 1970, unless that is too late to have one.

@@ -105,11 +105,22 @@ func (p *Part) sampled(kinds []sample.KindID) sample.Kinds {
 
 // sensors ranges over each sensor's readings.
 func (p *Part) sensors() iter.Seq2[records.SensorID, []series.Reading] {
+	return p.sensorsOf(func(sample.KindID) bool { return true })
+}
+
+// sensorsOf does so for some kinds.
+func (p *Part) sensorsOf(isWanted func(sample.KindID) bool) iter.Seq2[records.SensorID, []series.Reading] {
 	return func(yield func(records.SensorID, []series.Reading) bool) {
 		for kind, rest := range p.readings {
+			if len(rest) == 0 || !isWanted(sample.KindID(kind)) {
+				continue
+			}
 			series.SortBySensor(rest)
 			for len(rest) > 0 {
-				n := sort.Search(len(rest), func(i int) bool { return rest[i].Sensor > rest[0].Sensor })
+				n := 1
+				for n < len(rest) && rest[n].Sensor == rest[0].Sensor {
+					n++
+				}
 				if !yield(records.SensorOf(sample.KindID(kind), rest[0].Sensor), rest[:n]) {
 					return
 				}

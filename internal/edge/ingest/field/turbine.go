@@ -27,6 +27,7 @@ type turbine struct {
 	mu        sync.Mutex
 	origins   map[lastvalue.Origin]*origin
 	repeats   map[reporter]repeat
+	repeatsOf map[sample.KindID]int // How many of those each kind has.
 	clocks    clockWatch
 	sent      ingest.FieldKinds
 	staleCame sample.Time // Of the last changes that were read after a stall.
@@ -133,28 +134,45 @@ func (t *turbine) prepare(ctx context.Context, w *Write, p *Part) (entries []log
 // It drops a sample only if this edge has just kept the same one twice. It returns what to remember of the rest.
 func (t *turbine) dropRepeats(p *Part, arrived sample.Time) map[reporter]repeat {
 	old := arrived - 2*sample.Second
-	if len(t.repeats) == 0 && (p.times.Empty() || p.times.From >= old) {
-		return nil
+	mayRepeat := func(kind sample.KindID) bool {
+		readings := p.readings[kind]
+		for i := 0; i < len(readings) && p.times.From < old && !p.times.Empty(); i++ {
+			if readings[i].Time < old {
+				return true
+			}
+		}
+		return t.repeatsOf[kind] > 0
 	}
-	remember := map[reporter]repeat{}
+	var remember map[reporter]repeat
 	dropped := map[records.SensorID]bool{}
-	for id, readings := range p.sensors() {
-		sensor := reporter{p.gateway, id}
-		last, first := t.repeats[sensor], readings[0]
+	note := func(sensor reporter, r repeat) {
+		if remember == nil {
+			remember = map[reporter]repeat{}
+		}
+		remember[sensor] = r
+	}
+	for id, readings := range p.sensorsOf(mayRepeat) {
+		sensor, first := reporter{p.gateway, id}, readings[0]
 		same := repeat{Reading: first, since: arrived, times: 1, kept: arrived, heard: arrived}
 		differs := func(r series.Reading) bool { return !r.HasTime() || !same.is(r) }
-		switch {
-		case first.Time >= old || slices.ContainsFunc(readings, differs):
-			delete(t.repeats, sensor)
+		if first.Time >= old || slices.ContainsFunc(readings, differs) {
+			t.forgetRepeat(sensor)
+			continue
+		}
+		switch last, isKnown := t.repeats[sensor]; {
 		case !last.is(first):
+			if !isKnown {
+				kind, _ := id.Split()
+				t.repeatsOf[kind]++
+			}
 			t.repeats[sensor] = repeat{Reading: first, since: arrived}
-			remember[sensor] = same
+			note(sensor, same)
 		case last.times >= 2 && arrived-last.kept < keepRepeatEvery && arrived-last.heard <= pollsWithin:
 			last.heard = arrived
 			t.repeats[sensor], dropped[id] = last, true
 		default:
 			same.since, same.times = last.since, last.times+1
-			remember[sensor] = same
+			note(sensor, same)
 		}
 	}
 	if len(dropped) == 0 {
@@ -166,4 +184,12 @@ func (t *turbine) dropRepeats(p *Part, arrived sample.Time) map[reporter]repeat 
 		})
 	}
 	return remember
+}
+
+func (t *turbine) forgetRepeat(sensor reporter) {
+	if kind, _ := sensor.sensor.Split(); t.repeatsOf[kind] > 0 {
+		before := len(t.repeats)
+		delete(t.repeats, sensor)
+		t.repeatsOf[kind] -= before - len(t.repeats)
+	}
 }

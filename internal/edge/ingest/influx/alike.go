@@ -22,9 +22,11 @@ type places struct {
 type pattern struct {
 	beforeNode, beforeKey, beforeTime []byte
 	// These are of the last line that was like it.
-	key     []byte
-	memo    field.Memo
-	reading field.Reading
+	beforeValue []byte
+	stamps      field.Stamps
+	key         []byte
+	memo        field.Memo
+	reading     field.Reading
 }
 
 // patternOf takes the text of which readPlain has just read the first line.
@@ -42,27 +44,38 @@ func (p *point) patternOf(text []byte, into *pattern) bool {
 
 // read returns the length of a text's first line, or zero if that is not like the pattern.
 func (p *pattern) read(text []byte, unit sample.Time, room *[]byte) int {
-	rest := text
-	if p.beforeNode != nil {
-		rest = p.cutNode(text, room)
-	}
-	rest, ok := bytes.CutPrefix(rest, p.beforeKey)
-	if !ok {
-		return 0
-	}
-	if n := len(p.key); n == 0 || n >= len(rest) || rest[n] != '=' || string(rest[:n]) != string(p.key) {
-		n = nameLength(rest)
-		if n == 0 || n == len(rest) || rest[n] != '=' || string(rest[:n]) == "value" || field.IsKey(rest[:n], "quality") {
+	rest, isAsBefore := bytes.CutPrefix(text, p.beforeValue)
+	if !isAsBefore || p.beforeValue == nil {
+		if rest = p.cutKey(text, room); rest == nil {
 			return 0
 		}
-		p.key, p.memo = rest[:n], field.Memo{}
+		p.beforeValue = text[:len(text)-len(rest)]
 	}
-	p.reading.Value, rest = cutNumber(rest[len(p.key)+1:])
-	if rest, ok = bytes.CutPrefix(rest, p.beforeTime); !ok {
+	p.reading.Value, rest = cutNumber(rest)
+	switch {
+	case len(p.beforeTime) == 1 && len(rest) > 0 && rest[0] == p.beforeTime[0]: // That needs no call.
+	case !bytes.HasPrefix(rest, p.beforeTime):
 		return 0
 	}
-	p.reading.Time, rest = cutTime(rest, unit)
+	p.reading.Time, rest = p.stamps.Cut(rest[len(p.beforeTime):], unit)
 	return lineLength(text, rest)
+}
+
+// cutKey returns what follows a line's key and its equals sign, or nil.
+func (p *pattern) cutKey(text []byte, room *[]byte) []byte {
+	if p.beforeNode != nil {
+		text = p.cutNode(text, room)
+	}
+	rest, ok := bytes.CutPrefix(text, p.beforeKey)
+	if !ok {
+		return nil
+	}
+	n := nameLength(rest)
+	if n == 0 || n == len(rest) || rest[n] != '=' || string(rest[:n]) == "value" || field.IsKey(rest[:n], "quality") {
+		return nil
+	}
+	p.key, p.memo = rest[:n], field.Memo{}
+	return rest[n+1:]
 }
 
 // cutNode returns what follows a line's node, or nil.

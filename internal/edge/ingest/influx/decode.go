@@ -31,6 +31,7 @@ type point struct {
 	head                 []byte        // The measurement and tags as written, if the next line may share them.
 	unescaped            [2][]byte     // Room for a key and a tag.
 	at                   places
+	stamps               field.Stamps
 	badQuality           error
 }
 

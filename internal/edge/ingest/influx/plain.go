@@ -36,21 +36,12 @@ func (p *point) readPlain(w *field.Write, text []byte, unit sample.Time) int {
 	p.reading.Time, p.at.time = field.NoTime, 0
 	if len(rest) > 0 && rest[0] == ' ' {
 		p.at.time = len(rest) - 1
-		p.reading.Time, rest = cutTime(rest[1:], unit)
+		p.reading.Time, rest = p.stamps.Cut(rest[1:], unit)
 	}
 	if p.badQuality != nil {
 		return 0
 	}
 	return lineLength(text, rest)
-}
-
-// cutTime returns no rest unless a text starts with a plain time.
-func cutTime(text []byte, unit sample.Time) (sample.Time, []byte) {
-	number, digits := field.Digits(text)
-	if at, fits := field.TimeIn(number, unit); digits > 0 && fits {
-		return at, text[digits:]
-	}
-	return 0, nil
 }
 
 // lineLength returns zero unless a text's first line ends where some rest of it starts.
