@@ -44,7 +44,9 @@ type held struct {
 	// abandoned says that no second disk was found for it.
 	abandoned bool
 	synced    bool
-	standby   string // Where its copy was last sent.
+	// isBeingFed says that it went to its disks before its source stage had it. It is not safe before that has.
+	isBeingFed bool
+	standby    string // Where its copy was last sent.
 
 	// number and place are its own among the unsettled. settled, if not nil, is closed when it leaves those.
 	number  uint64
@@ -128,11 +130,30 @@ func (k *Keeper) hold(e *log.Entry, from sender, copyOf *origin, p patience) boo
 // logAndCopy reports whether the log has the entry.
 func (k *Keeper) logAndCopy(e *log.Entry, h *held, copyOf *origin) bool {
 	needsCopy := !h.copied
-	if !k.takeRepeat(h, e.Data) && !k.logAndFeed(e, h, copyOf) {
-		return false
+	if k.takeRepeat(h, e.Data) {
+		k.syncAndCopy(e, h, needsCopy)
+		return true
 	}
-	k.syncAndCopy(e, h, needsCopy)
+	// A gateway waits for this one, so its disks work while its source stage does. Any other is likely to be live, and rules go first.
+	goesAhead := needsCopy && h.pace == mesh.Now
+	h.isBeingFed = goesAhead
+	switch {
+	case !k.logAndFeed(e, h, copyOf):
+		return false
+	case goesAhead:
+		k.noteFed(h)
+	default:
+		k.syncAndCopy(e, h, needsCopy)
+	}
 	return true
+}
+
+func (k *Keeper) noteFed(h *held) {
+	k.mu.Lock()
+	h.isBeingFed = false
+	answers := k.settle(h, nil)
+	k.mu.Unlock()
+	k.answer(answers)
 }
 
 // syncAndCopy takes an entry that is in the log, and is listed as waiting for its disks.
@@ -182,6 +203,18 @@ func (k *Keeper) logAndFeed(e *log.Entry, h *held, copyOf *origin) bool {
 	k.arriving.RLock()
 	defer k.arriving.RUnlock()
 	defer k.Arrived(e)
+	goesAhead := h.isBeingFed
+	if !k.logAndList(e, h, copyOf) {
+		return false
+	}
+	if goesAhead {
+		k.issue(&ticket{entry: *e, held: h, patience: h.patience})
+		k.log.Hurry()
+	}
+	return true
+}
+
+func (k *Keeper) logAndList(e *log.Entry, h *held, copyOf *origin) bool {
 	k.mu.Lock()
 	defer k.mu.Unlock()
 	stamp, err := k.log.Append(*e) // Under k.mu, so that entries are listed in the order of their stamps.
@@ -228,7 +261,7 @@ func (k *Keeper) Synced(log.Stamp) {
 
 // settle adds the answers for an entry, the first time that it is safe or given up. The caller holds k.mu.
 func (k *Keeper) settle(h *held, answers []answer) []answer {
-	if !h.synced || !h.copied && !h.abandoned || h.place == nil {
+	if !h.synced || h.isBeingFed || !h.copied && !h.abandoned || h.place == nil {
 		return answers
 	}
 	h.safe = h.copied

@@ -100,3 +100,21 @@ func TestAStreamThatGetsNoAnswersSharesItsSyncs(t *testing.T) {
 		}
 	})
 }
+
+func TestABacklogsDisksWorkWhileItsSourceStageDoes(t *testing.T) {
+	story(t, func(f *farm) {
+		const work = 20 * time.Millisecond
+		f.machines["a"].Arrived = func(*log.Entry) {
+			time.Sleep(work)
+			for _, edge := range []string{"a", "b"} {
+				if f.machines[edge].Log.Synced() == 0 {
+					t.Errorf("edge %s has not synced it", edge)
+				}
+			}
+		}
+		sent := time.Now()
+		if took := (<-f.sendField(1, sample.Minute)).Sub(sent); took < work {
+			t.Errorf("it was answered after %v, before its source stage had it", took)
+		}
+	})
+}
