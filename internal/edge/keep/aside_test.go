@@ -48,3 +48,32 @@ func TestAGatewayThatSendsLiveSamplesFirstGetsToItsBacklog(t *testing.T) {
 		})
 	}
 }
+
+// As after a blackout, no edge has heard the lane before, so none sees its samples leap.
+func TestALiveFirstGatewayGetsToItsBacklogAtEdgesThatHaveJustStarted(t *testing.T) {
+	const every, outage = 100 * sample.Millisecond, 60 * sample.Second
+	for making := 15 * time.Millisecond; making < 60*time.Millisecond; making += 10 * time.Millisecond {
+		story(t, func(f *farm) {
+			back := sample.Now()
+			kept, sent := back-outage, back
+			for kept < back && sample.Now() < back+outage/2 {
+				through := sample.Now() - (sample.Now()-back)%every
+				isBusy := sample.Now() < back+3*sample.Second // Its own machine is, at first.
+				if through > sent || isBusy {
+					sent = through
+				} else {
+					kept += 500 * sample.Millisecond
+					through = kept
+				}
+				time.Sleep(making)
+				<-f.sendField(1, sample.Now()-through)
+				if isBusy {
+					time.Sleep(time.Until((sent + every).UTC()))
+				}
+			}
+			if kept < back {
+				t.Errorf("if a message takes %v to make, it still has %v s to send after %v s", making, (back - kept).Seconds(), (outage / 2).Seconds())
+			}
+		})
+	}
+}

@@ -103,10 +103,14 @@ func (k *Keeper) hold(e *log.Entry, from sender, copyOf *origin, p patience) boo
 		return false
 	}
 	lane := laneID{e.Turbine, laneOf(table, e).Kinds}
-	if k.backlogs.gains(lane, e) {
+	var mayWait, waits bool
+	if p != unawaited {
+		mayWait, waits = k.backlogs.waitsBehind(lane, e)
+	}
+	if k.backlogs.gains(lane, e) || waits {
 		k.Scheduler.Reserve(lane)
 	}
-	if p != unawaited && k.backlogs.waitsBehind(lane, e) {
+	if mayWait {
 		pace = mesh.Now
 	}
 	if e.Flags&log.Carry != 0 && from.edge != k.Self && !isFromPrimary(laneOf(table, e), copyOf) {

@@ -22,7 +22,8 @@ const (
 	mostStepsInARow = 4
 	// A fast clock's backlog is first dated by its arrival, so only its length shows it.
 	longestLive = 2 * sample.Second
-	// A gateway may have waited for an answer if it sends within eagerWithin of it. It is patient after so many entries that did not.
+	// A gateway may have waited for an answer if it sends within eagerWithin of it, or sends only samples that it had by then.
+	// It is patient after so many entries that did neither.
 	eagerWithin  = 10 * sample.Millisecond
 	patientAfter = 10
 	// answerWithin leaves time to spare for a gateway that sends ten times a second.
@@ -83,7 +84,7 @@ func (k *Keeper) patienceOf(e *log.Entry) patience {
 	k.mu.Lock()
 	defer k.mu.Unlock()
 	g := k.eagerness[e.Turbine]
-	if g.calm++; sample.Now()-g.answered < eagerWithin {
+	if g.calm++; sample.Now()-g.answered < eagerWithin || e.Flags == 0 && e.Span.To < g.answered {
 		g.calm = 0
 	}
 	k.eagerness[e.Turbine] = g
