@@ -16,7 +16,7 @@ type Stamps struct {
 
 const (
 	stampDigits = 19
-	zeroDigits       = 0x3030303030303030
+	zeroDigits  = 0x3030303030303030
 )
 
 // Cut returns no rest unless a text starts with a plain time.
