@@ -99,3 +99,23 @@ func TestAFeedThatWaitsKeepsLittleOfABacklogBehindIt(t *testing.T) {
 	expect(t, got.Span.To >= t0-second, true)
 	expectSame(t, tell(shape, got), tell(shape, readAny(entries, shape, got.Span, false)))
 }
+
+func TestAFeedUnpacksNoLiveSamplesBesideABacklog(t *testing.T) {
+	s := story{shape: Shape{Kind: kind, Sensors: 3, Period: 100 * ms}}
+	one := func(sample.Time) float64 { return 1 }
+	f := NewFeed(s.shape, nil, t0)
+	f.Take(t0+200*second, true)
+	for row := sample.Time(2000); row < 2300; row++ {
+		now := row*100*ms + 50*ms
+		s.sendRows(now, row, row+1, one)
+		s.sendRows(now+ms, 5*(row-2000), 5*(row-1999), one)
+		f.Add(&s.entries[len(s.entries)-2])
+		f.Add(&s.entries[len(s.entries)-1])
+		if got, ok := f.Take(t0+now+2*ms, true); ok {
+			expectSame(t, tell(s.shape, got), tell(s.shape, readAny(s.entries, s.shape, got.Span, true)))
+		}
+	}
+	if unpacked := f.group.sensors[0].newest(); unpacked > t0+205*second || f.Through() < t0+229*second {
+		t.Errorf("it has unpacked samples up to %v, and come to %v", unpacked-t0, f.Through()-t0)
+	}
+}

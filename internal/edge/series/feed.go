@@ -321,8 +321,8 @@ func (f *Feed) whole(now, waited sample.Time) sample.Time {
 
 func (f *Feed) read(span sample.Span, heard bool) Stretch {
 	heard = heard && !f.hasWaited
-	if f.steady.covers(span) && (!heard || f.passedAt <= span.From) {
-		return f.steady.read(span, heard)
+	if f.steady.covers(span) {
+		return f.steady.read(span, heard, f.passedIn(span))
 	}
 	if f.hasStoppedBy(span.From) {
 		return f.group.shape.stoppedIn(span)

@@ -89,6 +89,14 @@ func (g *group) hearUntimelyBatch(b *batch) {
 	}
 }
 
+// passedIn returns the group's hearings, if those of a span may be of entries that the chain was not given.
+func (f *Feed) passedIn(span sample.Span) []untimely {
+	if f.passedAt <= span.From {
+		return nil
+	}
+	return f.group.untimely
+}
+
 // anyUntimely reports whether a sample that was not timely was heard in a span, or a batch may have had one for it.
 func (g *group) anyUntimely(span sample.Span) bool {
 	for sensor := range g.untimely {

@@ -169,7 +169,8 @@ func (s *steady) cellsOf(e *log.Entry) []cell {
 	return s.newest
 }
 
-func (s *steady) read(span sample.Span, heard bool) Stretch {
+// read takes, by sensor, the hearings of any entries that are not of the chain.
+func (s *steady) read(span sample.Span, heard bool, others []untimely) Stretch {
 	own := roomFor(len(s.cells))
 	defer own.leave()
 	out, served := Stretch{Span: span}, &own.served
@@ -188,7 +189,7 @@ func (s *steady) read(span sample.Span, heard bool) Stretch {
 	if s.guess != 0 {
 		out.Caveats = out.Caveats.Append(s.guess.caveat(0, s.shape.Sensors, span)).Joined()
 	}
-	if !heard || !s.anyUntimely() {
+	if !heard || others == nil && !s.anyUntimely() {
 		return out
 	}
 	if !isFrame {
@@ -198,7 +199,7 @@ func (s *steady) read(span sample.Span, heard bool) Stretch {
 		}
 		served.fill(own.hearings, s.shape.Sensors, span)
 	}
-	s.hear(span, own)
+	s.hear(span, others, own)
 	if out.HeardApart = !slices.Equal(served.ends, own.heard.ends) || !slices.Equal(served.times, own.heard.times); out.HeardApart {
 		out.Heard = own.heard.encode(s.shape.Kind, own)
 	}
@@ -210,8 +211,13 @@ func (s *steady) anyUntimely() bool {
 }
 
 // hear puts what group.hearings gives in a room's frame for those.
-func (s *steady) hear(span sample.Span, own *room) {
+func (s *steady) hear(span sample.Span, others []untimely, own *room) {
 	own.hearings = own.hearings[:0]
+	for sensor := range others {
+		for _, at := range others[sensor].within(span) {
+			own.hearings = append(own.hearings, cell{at: at, sensor: uint16(sensor)})
+		}
+	}
 	for _, e := range s.entries {
 		if !mayBeHeardIn(e.Entry, span) && e.Span.Clip(timelyFor(e.Arrived)).Clip(span).Empty() {
 			continue
