@@ -177,7 +177,7 @@ func (c *columns) addSource(e *log.Entry, r *Reading) bool {
 	if n := len(c.sources); n == 0 || c.sources[n-1] != source {
 		c.sources = append(c.sources, source)
 	}
-	return r.HasTime() && r.isHeard() && r.Session == c.sources[0].Session
+	return (r.HasTime() || r.Mode == Polled) && r.isHeard()
 }
 
 // insert takes a sample that doesn't follow the column's last. It reports whether that is a copy, or has a place near the end.
@@ -190,7 +190,14 @@ func (c *columns) insert(own *sensorColumn, next flatSample) bool {
 		return len(own.samples)-i < mostMoved
 	}
 	first, second := &c.sources[had.source], &c.sources[next.source]
-	if math.Float64bits(had.value) != math.Float64bits(next.value) || first.Offset != second.Offset || first.Quality != second.Quality {
+	if first.Mode == Polled && second.Mode == Polled && first.Offset == second.Offset { // A slot has one, whatever their values.
+		if cmp.Or(cmp.Compare(first.polledIn(), second.polledIn()), cmp.Compare(next.order, had.order)) < 0 {
+			*had = next
+		}
+		return true
+	}
+	isSame := math.Float64bits(had.value) == math.Float64bits(next.value) && first.Offset == second.Offset && first.Quality == second.Quality
+	if !isSame || !first.HasTime() || !second.HasTime() {
 		return false
 	}
 	if next.order < had.order {
@@ -247,14 +254,27 @@ func (own *sensorColumn) mayBeRounded(period sample.Time) bool {
 	return slices.ContainsFunc(own.resent, func(at sample.Time) bool { return own.countThrough(at) == own.countThrough(at+longestStep(period)) })
 }
 
-// judge gives a stretch its holes and caveats. It reports false if some sensor's clock may have been rounded, or have stepped back.
+// mayHaveSpares reports whether some sample's neighbours leave no room for it.
+func (own *sensorColumn) mayHaveSpares(period sample.Time) bool {
+	for i := 2; i < len(own.samples); i++ {
+		if own.samples[i].at-own.samples[i-2].at <= longestStep(period) {
+			return true
+		}
+	}
+	return false
+}
+
+// judge gives a stretch its holes and caveats. It reports false if some sensor's clock may have been rounded or have stepped back,
+// or two edges have stamped its samples differently.
 func (c *columns) judge(out *Stretch) bool {
 	var gaps sample.Spans
-	isPlain := len(c.unverified) == 0 && !slices.ContainsFunc(c.sources, func(l logged) bool { return l.Offset != 0 || l.Status != 0 || l.Guess != 0 })
+	isOdd := func(l logged) bool { return l.Offset != 0 || l.Status != 0 || l.Guess != 0 || l.Mode == Polled }
+	mayHaveRivals := hasSeveralSessions(c.sources)
+	isPlain := len(c.unverified) == 0 && !slices.ContainsFunc(c.sources, isOdd)
 	for i := range c.all {
 		own, before := &c.all[i], len(gaps)
 		mayHaveGap := c.mayHaveGap(*own)
-		if mayHaveGap && own.mayBeRounded(c.shape.Period) || c.hasOverlaid(i) {
+		if mayHaveGap && own.mayBeRounded(c.shape.Period) || c.hasOverlaid(i) || mayHaveRivals && own.mayHaveSpares(c.shape.Period) {
 			return false
 		}
 		if mayHaveGap {

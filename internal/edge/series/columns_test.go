@@ -22,8 +22,11 @@ func drawOutages(seed uint64) *drawer {
 	d := &drawer{Rand: rand.New(rand.NewPCG(seed, 31))}
 	d.shape = Shape{Kind: kind, Sensors: 1 + d.IntN(3), Period: pick(d, 100*ms, 100*ms, 500*ms, second)}
 	step, jitter, phase := pick(d, d.shape.Period, d.shape.Period, d.shape.Period/2, 2*d.shape.Period), pick(d, 0, ms, 40*ms), pick(d, 0, 7*ms)
-	like := Reading{Offset: pick(d, 0, 0, 0, 3*ms), Guess: pick(d, 0, 0, 0, AliasHolds), Session: pick[uint16](d, 0, 0, 0, 3)}
-	odds, isTwin := pick(d, 100, 1000, 100_000), d.oneIn(4)
+	like := Reading{Offset: pick(d, 0, 0, 0, 3*ms), Guess: pick(d, 0, 0, 0, AliasHolds), Session: pick[uint16](d, 0, 0, 3)}
+	odds, isTwin, usual := pick(d, 100, 1000, 100_000), like.Session == 0 && d.oneIn(4), Timed
+	if like.Session != 0 && d.oneIn(2) {
+		usual = Polled
+	}
 	var rows [][]Reading
 	for t := sample.Time(0); t < storyLength; t += step {
 		var row []Reading
@@ -47,9 +50,15 @@ func drawOutages(seed uint64) *drawer {
 	send := func(arrived sample.Time, from, to int, mode Mode) {
 		message := slices.Concat(rows[max(0, from):min(to, len(rows))]...)
 		leg := LegOf(d.Uint32N(2))
+		if like.Session != 0 && d.oneIn(30) {
+			like.Session = uint16(1 + d.IntN(2*SessionsInAView))
+		}
 		for i := range message {
-			if message[i].Mode = mode; isTwin {
-				message[i].SetLeg(leg)
+			r := &message[i]
+			if r.Mode, r.Session = mode, like.Session; isTwin {
+				r.SetLeg(leg)
+			} else if mode == Polled {
+				r.Value += float64(r.Session % 2)
 			}
 		}
 		if len(message) > 0 {
@@ -70,12 +79,12 @@ func drawOutages(seed uint64) *drawer {
 			back = arrived + d.upTo(pick(d, 3*second, 30*second))
 		}
 		if !d.oneIn(odds) {
-			send(arrived, row, next, Timed)
+			send(arrived, row, next, usual)
 		}
 		if d.oneIn(15) {
-			send(arrived+d.upTo(pick(d, second, 20*second)), row-d.IntN(30), next, Timed)
+			send(arrived+d.upTo(pick(d, second, 20*second)), row-d.IntN(30), next, usual)
 		}
-		if d.oneIn(30) {
+		if usual == Timed && d.oneIn(30) {
 			send(arrived+d.upTo(second)-500*ms, row, row+1, Last)
 		}
 		row = next

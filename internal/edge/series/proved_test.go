@@ -55,3 +55,17 @@ func BenchmarkReadingABacklogThatHasCaughtUp(b *testing.B) {
 		}
 	}
 }
+
+func TestABacklogIsProvedThoughAnotherEdgeReadItsTurbineJustBefore(t *testing.T) {
+	s := story{shape: Shape{Kind: kind, Sensors: 1, Period: 100 * ms}}
+	for at := second; at <= 20*second; at += s.shape.Period {
+		r, arrived := says(at, 1), at
+		if r.Session = 1; at > 5*second {
+			r.Session, arrived = 2, max(at, 15*second)
+		}
+		s.send(arrived, r)
+	}
+	if got := gather(s.entries, s.shape).timings(between(6*second, 19*second)); got != nil {
+		t.Errorf("it has the caveats %v", got)
+	}
+}
