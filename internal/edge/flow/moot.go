@@ -11,7 +11,8 @@ import (
 // such a span afterwards has the late samples, and a review would only do its work again.
 // Most such spans begin just before the task's waiver, so a front that has judged nothing yet backs up to them.
 
-// mootAfter is how far beyond a late span the front must have fetched too. Samples bear on the holes and caveats beside them.
+// mootAfter is how far beyond a late span the front must have fetched too, unless that is yet to come.
+// Samples bear on the holes and caveats beside them.
 const mootAfter = 5 * sample.Second
 
 // mostBackUp is how much further back a front may start at one go. A live alert may come to wait for that.
@@ -56,8 +57,19 @@ func (t *task) backUp(farm *state.State) {
 	t.unmet = slices.Clone(t.dirty)
 }
 
-// noteFresh takes a stretch that the front is about to be fed.
-func (t *task) noteFresh(input int, got fetched) {
+// reachOf returns how far a catch-up asks for an input. One that may make a late span moot asks for more than has yet come,
+// since its leg may have to wait, and the pushes of that time may be from before the late samples.
+func (t *task) reachOf(input int) sample.Time {
+	head, front := t.channels[input].head, t.front
+	if t.prefix == nil && front.cursors[input] < head && (front.done <= front.since || len(t.unmet) > 0) {
+		return head + 2*mootAfter
+	}
+	return head
+}
+
+// noteFresh takes a stretch that the front is about to be fed, and whether its channel had come no further.
+// All that the channel brings after such a one is as fresh.
+func (t *task) noteFresh(input int, got fetched, isEnd bool) {
 	span := sample.Span{From: t.front.cursors[input], To: got.Span.To}
 	if len(t.unmet) == 0 || got.leg <= t.staleLegs || span.Empty() {
 		return
@@ -65,8 +77,11 @@ func (t *task) noteFresh(input int, got fetched) {
 	if t.fresh == nil {
 		t.fresh = make([]sample.Span, len(t.inputs))
 	}
-	if t.fresh[input].To == span.From {
-		span.From = t.fresh[input].From
+	if t.fresh[input].To >= span.From {
+		span = span.Hull(t.fresh[input])
+	}
+	if isEnd && span.To >= t.unmet[len(t.unmet)-1].To {
+		span.To = sample.Forever
 	}
 	t.fresh[input] = span
 }

@@ -130,6 +130,30 @@ func TestAFrontThatFetchesALateSpanAfterwardsNeedsNoReview(t *testing.T) {
 	}
 }
 
+// The new owner begins just after the span, as it does after a real failover.
+func TestAFrontThatFetchesALateSpanAndAllSinceNeedsNoReview(t *testing.T) {
+	for _, waitsUntil := range []sample.Time{205, 207, 212} {
+		story(t, "read nacelle temp | rolling max 60s | alert if above 70", func(f *farm) {
+			f.runUntil(200)
+			f.stop()
+			f.cutOff(1, 201, 203)
+			f.heatUp(1, 201, 202)
+			f.runUntil(204)
+			f.decoded.Store(0)
+			f.inject(faults{noFetches: true})
+			f.start()
+			f.replay(1, 201, 203)
+			f.runUntil(waitsUntil)
+			f.inject(faults{})
+			f.runUntil(240)
+			f.wantConfirmed(1)
+			if seconds := f.decoded.Load() / int64(second); seconds > 2*100 {
+				t.Errorf("%d s of two turbines' samples were decoded", seconds)
+			}
+		})
+	}
+}
+
 // The old owner had waived the late span, and gone.
 func TestAFrontThatIsStillWarmingUpBacksUpToALateSpan(t *testing.T) {
 	for _, isListedFirst := range []bool{false, true} {

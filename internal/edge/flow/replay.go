@@ -97,7 +97,7 @@ func (r *Runner) catchUpOnce(t *task, c *catching) bool {
 	}
 	spans := make([]sample.Span, len(t.inputs))
 	for i := range spans {
-		spans[i] = sample.Span{From: front.cursors[i], To: min(t.channels[i].head, front.done+c.step.next)}
+		spans[i] = sample.Span{From: front.cursors[i], To: min(t.reachOf(i), front.done+c.step.next)}
 	}
 	t.suspectsPushes()
 	due := func() context.Context { return t.catchUpDue(front, c.asked) }
@@ -147,9 +147,10 @@ func (r *Runner) takeFetched(t *task, spans []sample.Span, got []fetched) {
 		if one.Stretch == nil {
 			continue
 		}
-		t.noteFresh(i, one)
+		isEnd := one.Span.To < spans[i].To && one.isEnd
+		t.noteFresh(i, one, isEnd)
 		t.front.feedFetched(i, one, deaf)
-		if in := &t.channels[i]; one.Span.To < spans[i].To && one.isEnd {
+		if in := &t.channels[i]; isEnd {
 			in.head = max(one.Span.To, min(in.head, in.pushed)) // The rest will be pushed.
 		}
 	}
