@@ -34,7 +34,7 @@ func (w *Watch) addApart(shape Shape, section []byte, e *log.Entry, now sample.T
 		return
 	}
 	_, last := a.watches[len(a.watches)-1].Sensor.Split()
-	cells, _ := appendCells(nil, section, last+1)
+	cells, _ := appendCells(nil, section, last+1, "")
 	for i := 0; i < len(a.watches); i++ {
 		_, sensor := a.watches[i].Sensor.Split()
 		var own []cell

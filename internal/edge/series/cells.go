@@ -18,15 +18,16 @@ type cell struct {
 	turn       uint16 // Its entry's, in a chain.
 }
 
-// appendCells decodes those of a section that are of its first sensors. It reports whether it has nothing else, and all are Timed, with no Status.
-func appendCells(cells []cell, section []byte, sensors int) (_ []cell, plain bool) {
+// appendCells decodes those of a section that are of its first sensors. It reports whether it has nothing else, and all are Timed,
+// with no Status, and outdated by no rewiring.
+func appendCells(cells []cell, section []byte, sensors int, rewired Rewirings) (_ []cell, plain bool) {
 	plain = true
 	in := openBody(log.SectionBody(section))
 	for in.next() {
 		if int(in.Sensor) >= sensors {
 			return cells, false
 		}
-		plain = plain && in.Mode == Timed && in.Status == 0
+		plain = plain && in.Mode == Timed && in.Status == 0 && (rewired == "" || !rewired.Outdate(&in.Reading))
 		if in.HasTime() {
 			cells = append(cells, cell{in.Farm(), in.Offset, in.Value, in.Sensor, in.Session, in.Quality, in.Guess, 0})
 		}

@@ -85,7 +85,7 @@ func (s *steady) follow(e part) bool {
 	s.cells = append(s.cells, s.decoded...)
 	for kind, section := range (&log.Entry{Data: e.data}).FieldSections {
 		if kind == s.shape.Kind && plain && s.decoded == nil {
-			s.cells, plain = appendCells(s.cells, section, len(s.sensors))
+			s.cells, plain = appendCells(s.cells, section, len(s.sensors), s.shape.Rewired)
 		}
 	}
 	if !plain {

@@ -186,7 +186,7 @@ func (w *Watch) Forget(kind sample.KindID) {
 // addSamples gives each of some sensors, from the first on, its samples of a section.
 func (w *Watch) addSamples(sensors []dating.Watch, section []byte, e *log.Entry, now sample.Time) {
 	const usualRoom = 1024
-	cells, _ := appendCells(w.cells[:0], section, len(sensors))
+	cells, _ := appendCells(w.cells[:0], section, len(sensors), "")
 	if cap(cells) <= usualRoom {
 		w.cells = cells
 	}
