@@ -49,7 +49,7 @@ This lists what an edge does because input is late, resent or in doubt. Paths ar
 |---|---|---|
 | Reviews | One for a span that is listed again while it waits. Each reads its task's warm-up | `TestASpanThatIsListedAgainWhileItsReviewWaitsIsJudgedOnce`, `TestASlowBacklogSharesFewReviewsOnABusyEdge`, `TestATaskThatRestsJudgesABacklogOnce` |
 | What reads hold at once | 64 MiB for each processor and class, or one larger read (`sched/room.go`) | `TestReadsWaitForRoomInTheOrderOfTheirNeed` |
-| Any read of a span that was resent | **It decodes each copy** | None |
+| Any read of a span that was resent | **It decodes each copy,** once, and holds only the first | **`TestAReadOfABacklogDecodesItOnceAndAllocatesLittle`** |
 | Another edge's read whose asker has gone | Dropped if it has had no turn in 10 s | None |
 | Pieces that are sent again | A few for a backlog, however it is listed | `TestABacklogThatIsListedInSliversCrossesInFewPieces` |
 

@@ -44,8 +44,9 @@
 // # Work on the past
 //
 // A channel's readers make one pass over its past: each leg of it is fetched and decoded once, for all their catch-ups and
-// reviews (pass.go). A log reads a turbine's part once for all its kinds (edge/log/warm.go), and other edges send only what the
-// asker lacks (edge/keep/same.go).
+// reviews (pass.go). A log reads a turbine's part once for all its kinds (edge/log/warm.go), and other edges load and send only
+// what the asker lacks (edge/keep/same.go). A rule that only tests silence gets about one hearing a second, and nothing of a
+// backlog that came after its leg (edge/source/hearings.go).
 //
 // That work takes turns from the edge's scheduler, and tasks with least to read go first (urgency.go). A task gets a head start
 // once a live, late or fetched sample lies outside its limits (glimpse.go), or if it lacked input while edges were away. Its

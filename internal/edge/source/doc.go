@@ -23,7 +23,8 @@
 // A group is steady while each sensor's times rise with no step that could hide a loss (edge/series/steady.go). Its samples are
 // then decoded once, and copied into a table, or into a frame if sensors have their own times. A frame has a whole kind in
 // columns, lies among runs, and never leaves the farm (sample/frame.go). Anything else takes the general path, and tests hold
-// the two equal. Each group has its own frontier, so no alert waits for a slower kind. Switches that have not changed
+// the two equal. A read of the past takes late and resent samples too, in flat columns (edge/series/columns.go).
+// Each group has its own frontier, so no alert waits for a slower kind. Switches that have not changed
 // move on without a look at their sensors (edge/series/still.go), and a channel whose readers all rest only once a second (lull.go).
 //
 // For 2.5 s after an edge has come or gone, frontiers wait, since gateways are then finding their way. Those of sources that
