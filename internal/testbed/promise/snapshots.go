@@ -63,8 +63,12 @@ func (c *checker) checkSnapshot(ctx context.Context, hq machine, id string, memb
 		return err
 	}
 	c.raw.Add(all.samples)
+	asked := c.spread(all.Snapshot.Raw)
 	c.mu.Lock()
 	for g, whole := range all.whole {
+		if c.cat.Kinds[g.kind].OnChange { // A steady switch lacks no sample at any time.
+			whole = whole.Minus(whole.Minus(asked[g]))
+		}
 		c.saved[g] = c.saved[g].Union(whole)
 	}
 	c.mu.Unlock()
@@ -76,7 +80,7 @@ func (c *checker) checkSnapshot(ctx context.Context, hq machine, id string, memb
 		}
 	}
 	if all.Snapshot.State != api.Collecting {
-		c.checkContents(subject, all.Snapshot.State, c.spread(all.Snapshot.Raw), all.Snapshot.Missing, all, func(group) bool { return true })
+		c.checkContents(subject, all.Snapshot.State, asked, all.Snapshot.Missing, all, func(group) bool { return true })
 	}
 	downloads := min(ownDownloads, int(ownSamples/(all.samples+1)))
 	return c.eachPicture(ctx, hq, members, func(i int, a *alert) error {
