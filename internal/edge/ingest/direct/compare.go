@@ -163,10 +163,13 @@ func (r Reading) Is(other Reading) bool {
 // Some servers stamp a value whenever they sample it for a client, so two connections get it under different times.
 // Unless the two show that they share their times, a reading is left out if the farm has its counterpart.
 func lacking(s *Sensor, own, farms []Reading, isCovered bool) (missing []Reading, lastTime sample.Time) {
+	past := 0 // The farm's first sample after the last reading's time. That is nearly always the next one's place.
 	find := func(r Reading) (at int, has bool) {
-		at, _ = slices.BinarySearchFunc(farms, r, byTime)
-		for i := at; i < len(farms) && farms[i].Time == r.Time; i++ {
-			has = has || farms[i].Is(r)
+		if at = past; at > 0 && farms[at-1].Time >= r.Time || at < len(farms) && farms[at].Time < r.Time {
+			at, _ = slices.BinarySearchFunc(farms, r, byTime)
+		}
+		for past = at; past < len(farms) && farms[past].Time == r.Time; past++ {
+			has = has || farms[past].Is(r)
 		}
 		return at, has
 	}
@@ -183,6 +186,9 @@ func lacking(s *Sensor, own, farms []Reading, isCovered bool) (missing []Reading
 	step := s.Interval() * 3 / 2
 	for i, r := range own {
 		next, has := find(r)
+		if lastTime = r.Time; has {
+			continue
+		}
 		wasCovered := i == 0 && isCovered
 		// A change's counterpart has its value, and no other reading lies between them.
 		isCounterpart := func(at int) bool {
@@ -195,9 +201,7 @@ func lacking(s *Sensor, own, farms []Reading, isCovered bool) (missing []Reading
 		}
 		// A poll's is any of its slot.
 		isInSlot := func(at int) bool { return at >= 0 && at < len(farms) && farms[at].Time/s.Period == r.Time/s.Period }
-		lastTime = r.Time
 		switch {
-		case has:
 		case r.Lost:
 			has = wasCovered
 		case s.OnChange && isCounterpart(next-1):
