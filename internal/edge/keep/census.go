@@ -51,6 +51,8 @@ type pass struct {
 	// A handover needs no look at the entries up to after. Nor does a pass that is only for the abandoned ones.
 	isHandover, isOfAbandoned bool
 	after                     log.Stamp
+	// isAwaited says that snapshots wait for some of its entries, which have never had a second disk.
+	isAwaited bool
 	// short is the edges that have refused entries. stuck says that all the others did.
 	short   []string
 	stuck   bool
@@ -101,7 +103,7 @@ func (k *Keeper) beginPass(on basis) *pass {
 	defer k.mu.Unlock()
 	k.count.clean, k.count.again = basis{}, false
 	last := k.log.Last()
-	return &pass{basis: on, through: last, before: last + 1}
+	return &pass{basis: on, through: last, before: last + 1, isAwaited: len(k.audit.lone.abandoned) > 0}
 }
 
 // recountIfGrown is for an entry that was taken as the only copy. A pass may have begun without it.

@@ -36,8 +36,8 @@
 // an edge that is down, but entries that never had a second disk are copied at once.
 //
 //  1. Each edge walks its log, newest first, and asks the others which of its entries they have synced.
-//  2. It gives the rest to the lane's holders, at up to 4 MB/s. An entry that is too old for the receiver's budget is left.
-//     Health says meanwhile that some samples are on one disk.
+//  2. It gives the rest to the lane's holders, at up to 4 MB/s, or 16 if some never had a second disk. An entry that is too old
+//     for the receiver's budget is left. Health says meanwhile that some samples are on one disk.
 //  3. When every edge has finished, the ledger records which disks were counted. If two had been lost since the last census, it
 //     keeps that time for good.
 //

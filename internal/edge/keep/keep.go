@@ -143,5 +143,6 @@ func (k *Keeper) Run(ctx context.Context) {
 		}
 		k.offerSpares(ctx)
 		k.resend()
+		k.Mesh.SetLone(k.hasLone())
 	}
 }

@@ -79,6 +79,13 @@ func (l *loneStrays) listAgain(strays []state.Late, self state.Member) []state.L
 	return strays
 }
 
+// hasLone is for the edge's status.
+func (k *Keeper) hasLone() bool {
+	k.mu.Lock()
+	defer k.mu.Unlock()
+	return len(k.audit.lone.abandoned) > 0 && !k.count.stuck
+}
+
 // copyAbandoned gives a second disk to the entries that found none. Snapshots wait for that, and an edge that is down can't have them.
 func (k *Keeper) copyAbandoned(ctx context.Context, table *route.Table) {
 	k.mu.Lock()
@@ -87,7 +94,7 @@ func (k *Keeper) copyAbandoned(ctx context.Context, table *route.Table) {
 	if len(lone.abandoned) == 0 || count.stuck || len(k.others(table, route.Lane{})) == 0 {
 		return
 	}
-	p := &pass{isOfAbandoned: true, before: lone.through + 1, after: lone.from - 1}
+	p := &pass{isOfAbandoned: true, isAwaited: true, before: lone.through + 1, after: lone.from - 1}
 	for p.before != 0 {
 		if k.walk(ctx, table, p) != nil {
 			return // The next poll tries again.

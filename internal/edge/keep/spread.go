@@ -129,7 +129,7 @@ func (k *Keeper) giveTo(ctx context.Context, p *pass, edge string, entries []log
 }
 
 func (p *pass) pace(ctx context.Context, bytes int, rate time.Duration) {
-	if p.isHandover {
+	if p.isHandover || p.isAwaited {
 		rate *= handoverHaste
 	}
 	chans.Sleep(ctx, time.Duration(bytes)*time.Second/rate)

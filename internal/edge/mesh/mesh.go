@@ -429,5 +429,12 @@ func (m *Mesh) SetUnrouted(unrouted bool) {
 	m.status.Unrouted = unrouted
 }
 
+// SetLone sets that part of this edge's status.
+func (m *Mesh) SetLone(lone bool) {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	m.status.Lone = lone
+}
+
 // Changed is signalled, for one listener, when a peer comes or goes.
 func (m *Mesh) Changed() <-chan struct{} { return m.changed }

@@ -109,10 +109,14 @@ func (p *Pacer) isInReach(name string) bool { return p.courses[name] != nil && p
 
 // Benched returns the machine that the others should wait for no more than for a dead one, or "". It has given up all its work,
 // and crawls or is resting from that. Only one can be done without, since all that is kept is on two.
+// One that has been alone stays until that is so. It seems slow when the others return and take its work.
 func (p *Pacer) Benched(crew Crew) string {
 	for _, name := range crew.Members {
 		c := p.courses[name]
 		if crew.Eased[name] < AllParts || c == nil || !c.crawls() && (crew.Works(name) || c.calm >= c.rest()) {
+			continue
+		}
+		if c.isLone && crew.Works(name) {
 			continue
 		}
 		isAway := func(other string) bool { return other != name && (!p.isInReach(other) || !crew.Works(other)) }

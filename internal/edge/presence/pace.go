@@ -43,6 +43,7 @@ type Pacer struct {
 type course struct {
 	boot    uint64
 	inReach bool
+	isLone  bool // As in its Status.
 	// wait is the present one, and peak the longest of the last second or two.
 	wait, peak time.Duration
 	peakSync   time.Duration
@@ -77,7 +78,7 @@ func (p *Pacer) Step(inReach map[string]Status, eased Eased) {
 	waits := make([]time.Duration, 0, usualGroup)
 	for name, status := range inReach {
 		c := p.courseOf(name, status.Boot)
-		c.inReach, c.wait = true, waitFor(name, inReach)
+		c.inReach, c.isLone, c.wait = true, status.Lone, waitFor(name, inReach)
 		c.peak, waits = max(c.wait, c.peak*9/10), append(waits, c.wait)
 		c.peakSync = max(status.Pace.Sync, c.peakSync*9/10)
 		if c.cores = status.Pace.Cores; c.wait < lagsFrom {

@@ -42,6 +42,8 @@ type Status struct {
 	Lives Diary `cbor:",omitempty"`
 	// Unrouted says that it has alerts for headquarters, and has failed to get through.
 	Unrouted bool `cbor:",omitempty"`
+	// Lone says that it has entries which found no second disk, and that the others can yet be given.
+	Lone bool `cbor:",omitempty"`
 	// Catalog is the version by which it reads gateways' names.
 	Catalog int  `cbor:",omitempty"`
 	Pace    Pace `cbor:",omitzero"`

@@ -132,6 +132,8 @@ func (f *farm) befall(verb, name string) {
 		e.frozen = verb == "freeze"
 	case "stall":
 		e.status.Stalled = true
+	case "lone", "copied":
+		e.status.Lone = verb == "lone"
 	case "fill", "free":
 		e.status.Stalled, e.status.Voteless = verb == "fill", verb == "fill"
 	case "ask":
