@@ -48,9 +48,9 @@ type pass struct {
 	basis   basis
 	through log.Stamp
 	before  log.Stamp // What is left. Zero at the end.
-	// A handover needs no look at the entries up to after. Nor does a pass that is only for the abandoned ones.
-	isHandover, isOfAbandoned bool
-	after                     log.Stamp
+	// A handover needs no look at the entries up to after. Nor does a pass that is only for the lone ones.
+	isHandover, isOfLone bool
+	after                log.Stamp
 	// isAwaited says that snapshots wait for some of its entries, which have never had a second disk.
 	isAwaited bool
 	// short is the edges that have refused entries. stuck says that all the others did.
@@ -74,7 +74,7 @@ func (k *Keeper) runCensus(ctx context.Context) {
 		_ = k.record(ctx, p) // The next poll tries again.
 		switch {
 		case awaitsReturn(p.table):
-			k.copyAbandoned(ctx, p.table)
+			k.copyLone(ctx, p.table)
 		case k.needsPass(current, p.basis):
 			current = k.beginPass(p.basis)
 		case current.before != 0 && k.walk(ctx, p.table, current) == nil:
@@ -135,7 +135,7 @@ func (k *Keeper) walk(ctx context.Context, table *route.Table, p *pass) error {
 		if p.before = next; next <= p.after {
 			p.before = 0
 		}
-		if !p.isHandover && !p.isOfAbandoned {
+		if !p.isHandover && !p.isOfLone {
 			k.noteProgress(p)
 		}
 	}

@@ -285,3 +285,31 @@ func TestAPieceDoesNotWaitForAnEdgeThatNeverHadItsEntries(t *testing.T) {
 		}
 	})
 }
+
+// The power fails before a's entry has reached b. Then c stays off.
+func TestAnEntryFromBeforeARestartWaitsForNoEdgeThatIsDown(t *testing.T) {
+	story(t, func(f *farm) {
+		f.run(5)
+		f.world.Partition([]string{"a"}, []string{"b", "c"})
+		f.run(30)
+		s := &sent{Entry: edgetest.Batch(1, sample.Span{From: sample.Now() - edgetest.Period, To: sample.Now()})}
+		gateway, reboot := context.WithCancel(f.t.Context())
+		if err := f.machines["a"].Keeper.Keep(gateway, s.Entry, func() {}); err != nil {
+			t.Fatal(err)
+		}
+		reboot()
+		f.run(2)
+		disk := f.powerOff("a")
+		f.Evict("c")
+		f.world.Partition([]string{"a", "b"}, []string{"c"})
+		f.world.Mend("a", "b")
+		f.world.Mend("b", "a")
+		f.start("a", disk)
+		f.route("a", "b")
+		f.run(20)
+		f.want(s, 0, "a", "b")
+		if strays := f.run(120); len(strays) > 0 {
+			t.Errorf("it lists %+v again", strays)
+		}
+	})
+}

@@ -86,15 +86,16 @@ func (k *Keeper) hasLone() bool {
 	return len(k.audit.lone.abandoned) > 0 && !k.count.stuck
 }
 
-// copyAbandoned gives a second disk to the entries that found none. Snapshots wait for that, and an edge that is down can't have them.
-func (k *Keeper) copyAbandoned(ctx context.Context, table *route.Table) {
+// copyLone gives them a second disk, without waiting for an edge that is down. Snapshots wait for those that were abandoned.
+// Those from before a restart would else be listed again a minute after the rest, and all their rules judged once more.
+func (k *Keeper) copyLone(ctx context.Context, table *route.Table) {
 	k.mu.Lock()
 	lone, count := k.audit.lone, k.count
 	k.mu.Unlock()
-	if len(lone.abandoned) == 0 || count.stuck || len(k.others(table, route.Lane{})) == 0 {
+	if lone.from == 0 || count.stuck || len(k.others(table, route.Lane{})) == 0 {
 		return
 	}
-	p := &pass{isOfAbandoned: true, isAwaited: true, before: lone.through + 1, after: lone.from - 1}
+	p := &pass{isOfLone: true, isAwaited: true, before: lone.through + 1, after: lone.from - 1}
 	for p.before != 0 {
 		if k.walk(ctx, table, p) != nil {
 			return // The next poll tries again.
