@@ -15,6 +15,8 @@ var release = flag.String("release", "", "keep today's formats as those of this 
 // heldBack has the start of each line that is new since the last release. With it goes the test which shows that an edge
 // neither writes nor sends it before its upgrade is final, or why going back loses nothing by it. A release empties this.
 var heldBack = map[string]string{
+	"edge/ingest/direct.Status.Behind ":   "it is not stored, and 0.6.0 passes over the key, and copies a late writer's samples as it always has",
+	"edge/presence.Status.Lone ":          "it is not stored, and a leader of 0.6.0 passes over the key, and does without a slow edge as it always has",
 	"snapshot/records.Rehearsal.Records ": "it is not stored, and 0.6.0 passes over the key, and counts each time that the test is met",
 	"edge/ingest/mqtt.parkedBirth.7 ":     "0.6.0 passes over the key, and reads such a birth as it always has",
 	"edge/ingest/direct.NoReader = ":      "it is the text in an outage's key, which 0.6.0 keeps and passes over, and then gives that gap the reason that it always has",
