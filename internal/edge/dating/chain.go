@@ -77,7 +77,10 @@ func joints(pieces []piece, step sample.Time) []joint {
 	all = slices.DeleteFunc(all, func(j joint) bool { return pieces[j.from].stated && pieces[j.to].stated })
 	markOvertaken(all, pieces)
 	slices.SortFunc(all, func(a, b joint) int {
-		return cmp.Or(cmp.Compare(a.missing, b.missing), a.against-b.against, a.overtaken-b.overtaken, a.apart()-b.apart(), a.from-b.from, b.to-a.to)
+		if a.missing != b.missing {
+			return cmp.Compare(a.missing, b.missing)
+		}
+		return cmp.Or(a.against-b.against, a.overtaken-b.overtaken, a.apart()-b.apart(), a.from-b.from, b.to-a.to)
 	})
 	return all
 }

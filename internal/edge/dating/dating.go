@@ -3,6 +3,7 @@ package dating
 import (
 	"cmp"
 	"slices"
+	"sync/atomic"
 
 	"github.com/windsnap/windsnap/internal/sample"
 	"github.com/windsnap/windsnap/internal/snapshot/records"
@@ -159,8 +160,14 @@ type Course struct {
 	showsStep bool
 }
 
+// PiecesDated, if a test has set it before any work, counts those that watches and looks date.
+var PiecesDated *atomic.Int64
+
 // date gives each piece its offset. They are in order of arrival, and their stamps are usually a step apart.
 func date(pieces []piece, step sample.Time, terms Terms) Course {
+	if PiecesDated != nil {
+		PiecesDated.Add(int64(len(pieces)))
+	}
 	chains := link(pieces, step)
 	c := Course{terms: terms, step: step}
 	c.proved, c.showsStep = dateLive(pieces, chains, step, terms)

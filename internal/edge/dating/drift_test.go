@@ -89,3 +89,26 @@ func TestABacklogCostsItsWatchUnderTwoPiecesAMessage(t *testing.T) {
 		}
 	}
 }
+
+// The two take turns, ten times a second.
+func TestABacklogBesideLiveSamplesCostsItsWatchUnderTwoPiecesAMessage(t *testing.T) {
+	const most = 2
+	PiecesDated = new(atomic.Int64)
+	defer func() { PiecesDated = nil }()
+	for _, outage := range []sample.Time{sample.Minute, 10 * sample.Minute} {
+		w, messages := &Watch{Period: driftPeriod}, int64(0)
+		send := func(stamp, now sample.Time) {
+			w.Add(Sent{First: stamp, Last: stamp, Arrived: now, Says: uint64(stamp)}, now)
+			w.Check(nil, now)
+			messages++
+		}
+		send(driftBegins, driftBegins)
+		for stamp := driftBegins + driftPeriod; stamp < driftBegins+outage; stamp += driftPeriod {
+			send(stamp+outage, stamp+outage)
+			send(stamp, stamp+outage+driftPeriod/3)
+		}
+		if dated := PiecesDated.Swap(0); dated > most*messages {
+			t.Errorf("it has dated %d pieces for %d messages", dated, messages)
+		}
+	}
+}

@@ -8,8 +8,8 @@ import (
 
 // Age is no evidence against a clock. Stamps that only rise get an offset only if they are live, though far back: some such lag must hold.
 
-// FarLags follows a sensor's messages for that, and may find it where dating would not. The zero FarLags has seen none.
-type FarLags struct {
+// farLags follows a sensor's messages for that.
+type farLags struct {
 	pacing pacing
 	// held has the lags that no later one has been clearly under, rising.
 	held []heldLag
@@ -18,8 +18,8 @@ type FarLags struct {
 // heldLag is a lag in steps of steadyWithin, and the first arrival that had it.
 type heldLag struct{ steps, since sample.Time }
 
-// Holds takes the last stamp of the sensor's next message. It reports whether that may prove a slow clock.
-func (f *FarLags) Holds(last, arrived sample.Time, paced bool) bool {
+// holds takes the last stamp of the sensor's next message. It reports whether that may prove a slow clock.
+func (f *farLags) holds(last, arrived sample.Time, paced bool) bool {
 	p := piece{last: last, arrived: arrived, paced: paced}
 	if f.pacing.weigh(&p) == showsNothing {
 		return false
@@ -45,6 +45,3 @@ func (f *FarLags) Holds(last, arrived sample.Time, paced bool) bool {
 	}
 	return false
 }
-
-// Clone returns one that shares nothing with it.
-func (f *FarLags) Clone() FarLags { return FarLags{f.pacing, slices.Clone(f.held)} }

@@ -3,7 +3,6 @@ package dating
 import (
 	"cmp"
 	"slices"
-	"sync/atomic"
 
 	"github.com/windsnap/windsnap/internal/sample"
 	"github.com/windsnap/windsnap/internal/snapshot/records"
@@ -180,9 +179,19 @@ func (d *doubt) add(s Sent, step, now sample.Time) {
 	if now-d.began > 2*likelyAfter {
 		slot = likelyAfter
 	}
-	if n := len(d.sent); n == 0 || d.sent[n-1].Arrived/slot != s.Arrived/slot || !d.sent[n-1].absorb(s, step) {
+	joins := func(had *Sent) bool { return had.Arrived/slot == s.Arrived/slot && had.absorb(s, step) }
+	switch n := len(d.sent); {
+	case n > 0 && joins(&d.sent[n-1]):
+	case n > 1 && s.comesBeside(&d.sent[n-1]) && s.First > d.sent[n-2].Last && joins(&d.sent[n-2]):
+		d.sent[n-2], d.sent[n-1] = d.sent[n-1], d.sent[n-2]
+	default:
 		d.sent = append(d.sent[:min(n, mostPieces)], s) // With more, the next check ends the doubt anyway.
 	}
+}
+
+// comesBeside reports whether one of two messages is of a backlog, and the other is far ahead of that.
+func (s *Sent) comesBeside(other *Sent) bool {
+	return s.Offset == 0 && other.Offset == 0 && s.Arrived > other.Arrived && distance(s.lag(), other.lag()) > liveAfter
 }
 
 // hasJustHad reports whether some samples are a copy from the same flush, as a twin's are. They would form a chain of their own.
@@ -324,9 +333,6 @@ func (w *Watch) MovesUpTo(s *Sent) sample.Time {
 // Heard returns when a sensor that is in doubt last sent.
 func (w *Watch) Heard() sample.Time { return w.doubt.heard }
 
-// PiecesDated, if a test has set it before any work, counts those that watches date.
-var PiecesDated *atomic.Int64
-
 // date reports whether some samples need other offsets or marks than they were last found to.
 func (d *doubt) date(terms Terms, step, now sample.Time) (course Course, differs bool) {
 	slices.SortStableFunc(d.sent, func(a, b Sent) int { return cmp.Compare(a.Arrived, b.Arrived) })
@@ -347,9 +353,6 @@ func (d *doubt) date(terms Terms, step, now sample.Time) (course Course, differs
 			p.first = d.before.Last // It begins with a resend.
 		}
 		pieces = append(pieces, p)
-	}
-	if PiecesDated != nil {
-		PiecesDated.Add(int64(len(pieces)))
 	}
 	terms.Settled, terms.hasResends = d.settled, true
 	course = date(pieces, step, terms)

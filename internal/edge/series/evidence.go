@@ -35,7 +35,20 @@ func isOdd(e *log.Entry) bool {
 // Search looks for evidence in the data of entries that are not evident, a slice of their stamps at a time. A resend lies in the same
 // slice as its first copy, so only a little of each sensor is kept from one to the next. The zero Search has seen nothing.
 type Search struct {
-	sensors map[sample.KindID][]rising
+	sensors map[sample.KindID][]searched
+}
+
+// searched follows one sensor.
+type searched struct {
+	dating.Stamps
+	resentAt sample.Time // When the last resend came.
+}
+
+// sliced is a sample of the slice at hand, with the place of its entry in the order of arrival, and its own among the sensor's.
+type sliced struct {
+	stamp        sample.Time
+	says         uint64
+	entry, place int32
 }
 
 // Finds takes the next slice, and all the entries that meet it, in any order. It is of no more use once it has found some.
@@ -45,22 +58,27 @@ func (s *Search) Finds(entries []log.Entry, shapes []Shape, slice sample.Span, t
 
 func (s *Search) finds(all []*log.Entry, shapes []Shape, slice sample.Span, terms dating.Terms) bool {
 	if s.sensors == nil {
-		s.sensors = map[sample.KindID][]rising{}
+		s.sensors = map[sample.KindID][]searched{}
 	}
-	var firsts [][]firstCopy // Each sensor's in the slice, for the kind at hand.
+	var samples [][]sliced // Each sensor's, for the kind at hand.
 	for _, shape := range shapes {
 		terms.Pause()
 		if s.sensors[shape.Kind] == nil && !shape.OnChange {
-			s.sensors[shape.Kind] = make([]rising, shape.Sensors)
+			s.sensors[shape.Kind] = make([]searched, shape.Sensors)
 		}
 		sensors := s.sensors[shape.Kind]
-		firsts = slices.Grow(firsts[:0], len(sensors))[:len(sensors)]
-		for i := range firsts {
-			firsts[i] = firsts[i][:0]
+		samples = slices.Grow(samples[:0], len(sensors))[:len(sensors)]
+		for i := range samples {
+			samples[i] = samples[i][:0]
 		}
 		entries, repeated := standing(all, shape.Kind)
-		for _, e := range entries {
-			if hasEvidenceIn(e, shape.Kind, slice, sensors, firsts) {
+		for i, e := range entries {
+			if !sliceUp(samples, e, int32(i), shape.Kind, slice) {
+				return true
+			}
+		}
+		for i := range sensors {
+			if sensors[i].finds(samples[i], entries, shape.Period) {
 				return true
 			}
 		}
@@ -71,18 +89,45 @@ func (s *Search) finds(all []*log.Entry, shapes []Shape, slice sample.Span, term
 	return false
 }
 
-func hasEvidenceIn(e *log.Entry, kind sample.KindID, slice sample.Span, sensors []rising, firsts [][]firstCopy) bool {
+// sliceUp adds an entry's samples of a slice to their sensors'. It reports false if some have an offset, or follow one of a later slice.
+func sliceUp(samples [][]sliced, e *log.Entry, place int32, kind sample.KindID, slice sample.Span) bool {
 	beyond := -1 // The last sensor that has had a sample of a later slice.
 	for r := range readingsOf(e, kind) {
 		switch sensor := int(r.Sensor); {
 		case r.Offset != 0:
-			return true
-		case !r.HasTime() || sensor >= len(sensors):
+			return false
+		case !r.HasTime() || sensor >= len(samples) || r.Time <= slice.From:
 		case r.Time > slice.To:
 			beyond = sensor
-		case r.Time > slice.From && (beyond == sensor || !sensors[sensor].add(r, e, &firsts[sensor])):
+		case beyond == sensor:
+			return false
+		default:
+			samples[sensor] = append(samples[sensor], sliced{r.Time, r.says(), place, int32(len(samples[sensor]))})
+		}
+	}
+	return true
+}
+
+// finds takes the sensor's samples of a slice, as they came.
+func (s *searched) finds(samples []sliced, entries []*log.Entry, period sample.Time) bool {
+	inOrder := func(a, b sliced) int { return cmp.Or(cmp.Compare(a.stamp, b.stamp), cmp.Compare(a.place, b.place)) }
+	if !slices.IsSortedFunc(samples, inOrder) {
+		slices.SortFunc(samples, inOrder)
+	}
+	var first *sliced // The first copy of the last stamp.
+	for i := range samples {
+		one, e := &samples[i], entries[samples[i].entry]
+		cameTogether := first != nil && entries[first.entry].Arrived == e.Arrived
+		if first != nil && one.stamp == first.stamp {
+			if s.resentAt = max(s.resentAt, e.Arrived); one.says != first.says || cameTogether {
+				return true
+			}
+			continue
+		}
+		if cameTogether && one.place < first.place || s.Add(&dating.Sample{Stamp: one.stamp, Arrived: e.Arrived, Paced: e.Paced, InOrder: e.InOrder}, period) {
 			return true
 		}
+		first = one
 	}
 	return false
 }
@@ -91,10 +136,9 @@ func hasEvidenceIn(e *log.Entry, kind sample.KindID, slice sample.Span, sensors 
 func (s *Search) End() (found, unsettled bool) {
 	for _, sensors := range s.sensors {
 		for i := range sensors {
-			last := &sensors[i]
-			found = found || last.endsWithEvidence()
-			// A steady sensor's second run begins as a resend does. A backlog that has stalled for long is dated by its end.
-			unsettled = unsettled || last.resentAt != 0 || last.wasFarBack && !dating.OnTime(last.arrived-last.stamp, 0)
+			isEvidence, mayBe := sensors[i].End()
+			// A steady sensor's second run begins as a resend does.
+			found, unsettled = found || isEvidence, unsettled || mayBe || sensors[i].resentAt > sensors[i].Arrived()
 		}
 	}
 	return found, unsettled
@@ -102,54 +146,12 @@ func (s *Search) End() (found, unsettled bool) {
 
 // Clone returns one that can go on by itself.
 func (s *Search) Clone() Search {
-	clone := Search{sensors: map[sample.KindID][]rising{}}
+	clone := Search{sensors: map[sample.KindID][]searched{}}
 	for kind, sensors := range s.sensors {
 		clone.sensors[kind] = slices.Clone(sensors)
 		for i := range sensors {
-			clone.sensors[kind][i].lags = sensors[i].lags.Clone()
+			clone.sensors[kind][i].Stamps = sensors[i].Clone()
 		}
 	}
 	return clone
-}
-
-// rising follows a sensor, while each of its samples is later than all that came before it, or resends one of those.
-type rising struct {
-	// These are of the latest.
-	stamp, arrived sample.Time
-	entry          log.ID
-	paced          bool
-
-	resentAt   sample.Time // When a resend came, if no new sample has since.
-	wasFarBack bool
-	lags       dating.FarLags
-}
-
-type firstCopy struct {
-	stamp, arrived sample.Time
-	says           uint64
-}
-
-// add takes the slice's samples as they came, and its first copies so far.
-func (s *rising) add(r *Reading, e *log.Entry, firsts *[]firstCopy) (isRising bool) {
-	if r.Time <= s.stamp {
-		s.resentAt = max(s.resentAt, e.Arrived)
-		had := *firsts
-		i, found := slices.BinarySearchFunc(had, r.Time, func(one firstCopy, t sample.Time) int { return cmp.Compare(one.stamp, t) })
-		return found && had[i].says == r.says() && had[i].arrived != e.Arrived
-	}
-	if e.Arrived < s.arrived || e.Arrived == s.arrived && byID(e.ID, s.entry) < 0 || e.Arrived != s.arrived && s.endsWithEvidence() {
-		return false
-	}
-	if e.Arrived >= s.resentAt {
-		s.resentAt = 0
-	}
-	s.stamp, s.arrived, s.entry, s.paced = r.Time, e.Arrived, e.ID, e.Paced
-	s.wasFarBack = s.wasFarBack || e.Arrived-r.Time > dating.FarBack-dating.Tolerance
-	*firsts = append(*firsts, firstCopy{r.Time, e.Arrived, r.says()})
-	return true
-}
-
-// endsWithEvidence takes the latest sample for the last of its message.
-func (s *rising) endsWithEvidence() bool {
-	return s.arrived != 0 && s.lags.Holds(s.stamp, s.arrived, s.paced)
 }

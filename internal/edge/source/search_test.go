@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/windsnap/windsnap/internal/edge/edgetest"
+	"github.com/windsnap/windsnap/internal/edge/state"
 	"github.com/windsnap/windsnap/internal/sample"
 )
 
@@ -35,6 +36,39 @@ func TestLooksAtAnOldBacklogReadEachSampleAboutOnce(t *testing.T) {
 			samples := int64(2 * length * second / edgetest.Period)
 			if decodes, bytes := work.decodes.Load()/samples, work.bytes.Load()/samples; decodes > mostDecodes || bytes > mostBytes {
 				t.Errorf("each of %d samples cost %d decodes, and %d bytes read", samples, decodes, bytes)
+			}
+		})
+	}
+}
+
+// A lane's move calls for looks. The counts have the new primary's feed too, which begins with 30 s.
+func TestALookAtABacklogBesideLiveSamplesDatesNothing(t *testing.T) {
+	work := counted(t)
+	for length, mostDecodes := range map[sample.Time]int64{30: 15, 300: 5} {
+		story(t, func(f *farm) {
+			for s := range sample.Time(10) {
+				f.runUntil(s + 1)
+				f.sendLively("c", s, s+1)
+			}
+			for s := length + 10; s < 2*length+30; s++ {
+				f.runUntil(s + 1)
+				f.sendLively("c", s, s+1)
+				if time.Sleep(100 * time.Millisecond); s < 2*length+10 {
+					f.sendLively("c", s-length, s-length+1)
+				}
+				if s == 2*length {
+					work.take()
+					f.Commit(t.Context(), state.Command{Report: &state.Report{Edge: "a", Undated: []state.Undated{
+						{Group: nacelle, Hole: f.span(10, length+10), Until: f.at(s + 60), Settled: f.at(length + 10), Reached: f.at(10), Arrived: f.at(s)},
+					}}})
+					f.machines["a"].Stop()
+					f.Evict("a")
+					f.route("b", "c")
+				}
+			}
+			samples := int64(2 * length * second / edgetest.Period)
+			if decodes := work.decodes.Load() / samples; decodes > mostDecodes {
+				t.Errorf("each of %d samples cost %d decodes", samples, decodes)
 			}
 		})
 	}

@@ -1,0 +1,110 @@
+package series
+
+import (
+	"math/rand/v2"
+	"reflect"
+	"testing"
+
+	"github.com/windsnap/windsnap/internal/edge/dating"
+	"github.com/windsnap/windsnap/internal/edge/log"
+	"github.com/windsnap/windsnap/internal/sample"
+)
+
+// liveFirst is a gateway that sends what it has kept from an outage, or has had no answer for, between its live samples.
+type liveFirst struct {
+	*rand.Rand
+	entries    []log.Entry
+	live, kept []Reading
+}
+
+func (g *liveFirst) send(now sample.Time, queue *[]Reading, most int) {
+	message := (*queue)[:min(len(*queue), most)]
+	if *queue = (*queue)[len(message):]; len(message) == 0 {
+		return
+	}
+	e := log.Entry{ID: log.ID{Taker: 1, Number: uint64(len(g.entries) + 1)}, Form: log.Field, Arrived: now, Kinds: sample.KindsOf(0)}
+	for _, r := range message {
+		e.Span = e.Span.Hull(sample.Span{From: r.Time - 1, To: r.Time})
+	}
+	e.Data = log.AppendSection(nil, 0, AppendReadings(nil, message))
+	g.entries = append(g.entries, e)
+}
+
+// drawnLiveFirst has a right clock and steady live samples, unless it has faults. Its backlog comes at changing speeds, at times just the clock's.
+func drawnLiveFirst(dice *rand.Rand, outage sample.Time, hasFaults bool) []log.Entry {
+	const period = 100 * ms
+	g, back := liveFirst{Rand: dice}, watchBegins+15*second+outage
+	var wrong, delay, quietUntil, deafUntil sample.Time
+	every, most, levels := 5, 5, 1+dice.IntN(2)*100
+	for now, tick := watchBegins, 0; now < back+sample.Minute; now, tick = now+period, tick+1 {
+		switch draw, some := g.IntN(500), sample.Time(1+g.IntN(150))*period; {
+		case draw < 5:
+			every, most = []int{1, 2, 5, 5, 5, 10}[g.IntN(6)], []int{1, 5, 5, 5, 30}[g.IntN(5)]
+		case !hasFaults:
+		case draw == 5:
+			wrong += []sample.Time{some, -some, -5 * some, -outage / 2}[g.IntN(4)] + sample.Time(g.IntN(2)*g.IntN(100))*ms
+		case draw == 6:
+			quietUntil = now + some
+		case draw == 7:
+			deafUntil = now + some
+		case draw == 8:
+			delay = sample.Time(g.IntN(2)) * some / 3
+		case draw == 9 && len(g.entries) > 0:
+			for r := range readingsOf(&g.entries[len(g.entries)-1], 0) {
+				g.kept = append([]Reading{*r}, g.kept...)
+			}
+		}
+		r := Reading{Time: now + wrong, Value: float64(g.IntN(levels))}
+		if now > back-outage && now < back {
+			g.kept = append(g.kept, r)
+			continue
+		}
+		if g.live = append(g.live, r); now < deafUntil {
+			continue
+		}
+		if due := len(g.live) - int(delay/period); now >= quietUntil && due > 0 {
+			g.send(now+10*ms, &g.live, due)
+		}
+		if now >= back && tick%every == 0 {
+			g.send(now+sample.Time(20+g.IntN(40))*ms, &g.kept, most)
+		}
+	}
+	return g.entries
+}
+
+func drawnOutage(dice *rand.Rand) sample.Time {
+	return []sample.Time{3, 12, 20, 20, 40, 40, 70, 640}[dice.IntN(8)] * second
+}
+
+func TestABacklogBesideLiveSamplesIsNoEvidence(t *testing.T) {
+	for seed := range uint64(50) {
+		dice := rand.New(rand.NewPCG(seed, 5))
+		entries := drawnLiveFirst(dice, drawnOutage(dice), false)
+		if found, _ := searchInSlices(entries, []Shape{oneSensor}, 7*second); found {
+			t.Errorf("seed %d has some", seed)
+		}
+	}
+}
+
+func TestDatingChangesNoBacklogBesideLiveSamplesWithoutEvidence(t *testing.T) {
+	shapes, plain, changed := []Shape{oneSensor}, 0, 0
+	for seed := range 5 * *stories {
+		dice := rand.New(rand.NewPCG(seed, 6))
+		entries := drawnLiveFirst(dice, drawnOutage(dice), true)
+		entries = entries[:1+dice.IntN(len(entries))]
+		terms, now := dating.Terms{Settled: entries[dice.IntN(len(entries))].Arrived - 1}, entries[len(entries)-1].Arrived
+		full := newCorrector(entries, Lineages{}, terms, now).correct(shapes, sample.KindsOf(0))
+		found, _ := searchInSlices(entries, shapes, sample.Time(1+dice.IntN(30))*second)
+		switch isEmpty := reflect.DeepEqual(*full, Correction{Unsettled: full.Unsettled}); {
+		case !found && !IsEvident(entries, Lineages{}, terms):
+			if plain++; !isEmpty {
+				t.Errorf("seed %d has no evidence, and yet gets %d clocks and %d copies", seed, len(full.Clocks), len(full.Copies))
+			}
+		case !isEmpty:
+			changed++
+		}
+	}
+	if t.Log(plain, changed); plain < int(*stories) || changed < int(*stories)/5 {
+		t.Errorf("%d gateways gave no evidence, and %d were corrected", plain, changed)
+	}
+}
