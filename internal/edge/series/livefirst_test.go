@@ -3,6 +3,7 @@ package series
 import (
 	"math/rand/v2"
 	"reflect"
+	"slices"
 	"testing"
 
 	"github.com/windsnap/windsnap/internal/edge/dating"
@@ -106,5 +107,45 @@ func TestDatingChangesNoBacklogBesideLiveSamplesWithoutEvidence(t *testing.T) {
 	}
 	if t.Log(plain, changed); plain < int(*stories) || changed < int(*stories)/5 {
 		t.Errorf("%d gateways gave no evidence, and %d were corrected", plain, changed)
+	}
+}
+
+// playToANewFeed begins one in the middle of some entries, as after a lane's move, and gives it the rest. It calls added after each.
+func playToANewFeed(entries []log.Entry, first int, added func(i int, f *Feed)) (given []Stretch) {
+	began := entries[first].Arrived
+	history := slices.DeleteFunc(slices.Clone(entries[:first]), func(e log.Entry) bool { return e.Arrived < began-30*second })
+	f := NewFeed(oneSensor, history, began-2*second)
+	for i := first; i < len(entries); i++ {
+		f.Add(&entries[i])
+		added(i, f)
+		if stretch, ok := f.Take(entries[i].Arrived, true); ok {
+			given = append(given, stretch)
+		}
+	}
+	return given
+}
+
+func TestANewFeedConfinesABacklogFromBeforeItBegan(t *testing.T) {
+	for seed := range uint64(8) {
+		dice := rand.New(rand.NewPCG(seed, 7))
+		entries := drawnLiveFirst(dice, 70*second, false)
+		first := slices.IndexFunc(entries, func(e log.Entry) bool { return e.Arrived > watchBegins+88*second })
+		unconfined := 0
+		given := playToANewFeed(entries, first, func(i int, f *Feed) {
+			switch e := &entries[i]; {
+			case e.Arrived-e.Span.To < 20*second:
+			case f.Confined().Empty():
+				unconfined++
+			case dice.IntN(20) == 0 || e.Span.To > watchBegins+84*second:
+				for _, same := range (sample.Spans{f.Confined()}).Holes(sample.Span{From: watchBegins, To: e.Arrived}) {
+					expectSame(t, samplesAndHoles(entries[:i+1], oneSensor, same), samplesAndHoles(entries[:i], oneSensor, same))
+				}
+			}
+		})
+		if unconfined > 2 {
+			t.Errorf("seed %d: %d entries must be sifted", seed, unconfined)
+		}
+		span := given[0].Span.Hull(given[len(given)-1].Span)
+		expectSame(t, tell(oneSensor, given...), tell(oneSensor, readAny(entries, oneSensor, span, true)))
 	}
 }

@@ -35,10 +35,15 @@ func (p *passing) noteGaps(holes []Hole, now sample.Time) {
 	}
 }
 
-// passes takes an entry that may carry on a backlog in one of its holes. It reports whether the feed has then done with it.
+// passes takes an entry that may carry on a backlog in one of its holes, or from before it began. It reports whether the feed has then done with it.
 func (f *Feed) passes(e part) bool {
 	shape := &f.group.shape
-	if len(f.gaps) == 0 || e.Form != log.Field || shape.OnChange || e.Span.To > f.through {
+	if e.Form != log.Field || shape.OnChange || e.Span.To > f.through {
+		return false
+	}
+	// A resend is seldom so far behind both the clock and later samples.
+	isFarBehind := e.Span.To < min(f.steady.all.end, e.Arrived)-2*shape.memory()
+	if len(f.gaps) == 0 && (!isFarBehind || e.Span.From >= f.began) {
 		return false
 	}
 	if f.past == nil {
@@ -49,12 +54,16 @@ func (f *Feed) passes(e part) bool {
 	hadBegun := !past.known.Empty()
 	first, extends := past.add(e)
 	// Samples soon after it would go by its pace.
-	alone := sample.Span{From: first - 1, To: min(e.Span.To+shape.memory(), f.through)}
-	if !extends || first <= past.outside.end || past.guess != 0 || !f.gaps.Covers(alone) {
+	reach := sample.Span{From: first - 1, To: min(e.Span.To+shape.memory(), f.through)}
+	isAlone := f.gaps.Covers(reach)
+	mayBeNew := isFarBehind && (e.Span.From < f.began || f.gaps.Covers(sample.Span{From: first - 1, To: e.Span.To}))
+	if !extends || first <= past.outside.end || past.guess != 0 || !isAlone && !mayBeNew {
 		return false
 	}
 	if hadBegun {
-		f.confined = shape.reachedBy(e.Entry)
+		if f.confined = shape.reachedBy(e.Entry); !isAlone {
+			f.confined = f.confined.Hull(reach)
+		}
 	}
 	if e.Span.To >= f.heard-shape.memory()-shape.margin() {
 		return false
