@@ -45,6 +45,8 @@ func (e *Edge) relieve(members []string) (change *state.Easing, benched string) 
 	return change, benched
 }
 
+func (f flowFarm) Reaches(edge string) bool { return f.mesh.Reachable(edge) }
+
 func (f flowFarm) Recovered() sample.Time { return f.verdict().Recovered }
 
 func (e *Edge) slowSince() time.Time { return e.verdict().SlowSince }

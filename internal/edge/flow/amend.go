@@ -25,12 +25,13 @@ func (r *Runner) takeReview(t *task, farm *state.State) {
 		settled.To -= t.warmUp
 	}
 	if t.front != nil {
-		t.blind, t.front.blind = t.blind.Union(t.front.blind), nil
+		t.takeBlind(t.front)
 		v.unjudged = v.unjudged.Union(t.front.unjudged)
 		t.front.unjudged = v.unjudged
 		t.mendHoles(v, settled.To)
 	}
-	t.blind, v.blind = t.blind.Minus(sample.Spans{}.Add(settled)).Union(v.blind), nil
+	t.blind = t.blind.Minus(sample.Spans{}.Add(settled))
+	t.takeBlind(v.run)
 	if v.agrees {
 		t.amend(v, farm, spoken)
 	} else {

@@ -62,3 +62,24 @@ func TestAnAlertOnValuesIsWithdrawnThoughArrivalsAreOutOfReach(t *testing.T) {
 		f.want(life{provisional, withdrawn})
 	})
 }
+
+// The farm has had no quorum for a while, in which the dead edge may have heard the source.
+func TestATaskLooksForArrivalsAgainOnlyWhenEveryEdgeIsInReach(t *testing.T) {
+	for _, ofArrivals := range []bool{true, false} {
+		storyOn(t, []string{"a", "b", "c"}, "read nacelle temp | alert if silent for 10s", func(f *farm) {
+			f.inject(faults{dead: "c"})
+			f.Evict("c")
+			f.lack(1, series.Hole{Span: f.span(20, 30), Reason: records.EdgesAway, Open: true, OfArrivals: ofArrivals})
+			f.runUntil(20)
+			before := f.fetches.Load()
+			if f.runUntil(300); (f.fetches.Load() == before) != ofArrivals {
+				t.Errorf("with only arrivals out of reach: %t, it has fetched %d times", ofArrivals, f.fetches.Load()-before)
+			}
+			before = f.fetches.Load()
+			f.inject(faults{})
+			if f.runUntil(302); ofArrivals && f.fetches.Load() == before {
+				t.Error("it has not looked again")
+			}
+		})
+	}
+}

@@ -18,15 +18,7 @@ const (
 	retryAfter     = 50 * sample.Millisecond
 	// usualLag is how far a task may trail the clock, and still share its edge's waiver.
 	usualLag = 4 * sample.Second
-	// Spans that were out of reach are reviewed when the view changes, and else after pauses that double between these.
-	firstLook, rarestLook = 2 * sample.Second, 30 * sample.Minute
 )
-
-// sight is what decides which samples an edge can reach.
-type sight struct {
-	epoch uint64
-	led   bool
-}
 
 // runProgress tells the ledger where the tasks differ from it, one entry at a time, so a storm is a few entries.
 // Every second it looks at all of them, and adds their waivers.
@@ -115,6 +107,7 @@ func (r *Runner) survey(tasks []*task, waive bool) (progress *state.Progress, di
 	progress.As, progress.RoutingAt = placed.table.Member, placed.table.RoutingAt
 	now, led := sample.Now(), r.farm.Led()
 	view := sight{epoch: placed.table.View.Epoch, led: led}
+	view.lacksAnEdge = slices.ContainsFunc(placed.table.View.With(state.Down), func(edge string) bool { return !r.farm.Reaches(edge) })
 	diff := difference{tentative: r.unanswered, seen: seen}
 	waivers := map[state.Slot]state.Waiver{}
 	pins := r.sealer.pins(waive)
@@ -175,10 +168,10 @@ func (r *Runner) look(t *task, farm *state.State, view sight, now sample.Time, d
 		r.takeReview(t, farm)
 	}
 	if t.front != nil {
-		t.blind, t.front.blind = t.blind.Union(t.front.blind), nil
+		t.takeBlind(t.front)
 	}
 	if view.led { // This comes first, so that no alert is confirmed while input that has come into reach is unjudged.
-		t.lookAgain(view.epoch, now)
+		t.lookAgain(view, now)
 	}
 	if t.front != nil {
 		t.compare(farm, now, diff)
@@ -200,19 +193,6 @@ func (r *Runner) keepReviewing(t *task, farm *state.State) {
 		r.takeReview(t, farm)
 	}
 	r.startReview(t, farm)
-}
-
-// lookAgain has the spans reviewed whose samples may have come into reach.
-func (t *task) lookAgain(epoch uint64, now sample.Time) {
-	if len(t.blind) == 0 || epoch == t.lookedIn && now < t.lookedAt+t.lookPause {
-		return
-	}
-	if epoch != t.lookedIn {
-		t.lookPause = 0
-	}
-	t.lookedIn, t.lookedAt, t.lookPause = epoch, now, min(max(2*t.lookPause, firstLook), rarestLook)
-	t.distrust(t.blind...)
-	t.blind = nil
 }
 
 // compareFindings orders findings by time, so that a cut grows in order.

@@ -75,6 +75,7 @@ type faults struct {
 	lag, perSecond time.Duration
 	cutOffUntil    sample.Time
 	recovered      sample.Time
+	dead           string // An edge that is out of reach.
 }
 
 // story runs a rule on a farm of one edge, under a clock of its own.
@@ -214,6 +215,8 @@ func (f *farm) current() faults {
 func (f *farm) Cores() int { return 3 }
 
 func (f *farm) Led() bool { return !f.current().noQuorum }
+
+func (f *farm) Reaches(edge string) bool { return edge != f.current().dead }
 
 func (f *farm) Steady() sample.Time { return f.t0 }
 

@@ -25,6 +25,7 @@ type run struct {
 	presumed           map[sample.Group]sample.Span // The latest hearings of each group that were.
 	timings            map[sample.Group]records.Caveats
 	blind              sample.Spans
+	mayLackSamples     bool         // Some of that is no mere lack of arrivals.
 	deaf               sample.Spans // When the farm kept nothing that it heard, as it was last told.
 	heardLate          sample.Time  // The end of the last stretch whose samples did not all come on time.
 	// lostThrough is the end of the last span that it went without because the farm has lost it for good.
@@ -254,7 +255,7 @@ func (r *run) noteHole(g sample.Group, hole series.Hole) {
 	if r.since > r.inForce { // What lies before since is an earlier run's to judge.
 		blind = sample.Span{From: max(blind.From, r.since), To: max(blind.To, r.since+1)}
 	}
-	r.blind = r.blind.Add(blind)
+	r.blind, r.mayLackSamples = r.blind.Add(blind), r.mayLackSamples || !hole.OfArrivals
 }
 
 // advance works through the input as far as all of it has come. It returns the alerts that it raised,

@@ -24,6 +24,8 @@ type Farm interface {
 	Cores() int
 	// Led reports whether this edge is in touch with a leader, and has caught up with it.
 	Led() bool
+	// Reaches reports whether this edge and another hear each other.
+	Reaches(edge string) bool
 	// Steady returns when another edge last came into reach, or went out of it.
 	Steady() sample.Time
 	// CutOffUntil and Recovered are presence.Verdict's.

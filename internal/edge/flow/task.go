@@ -109,11 +109,6 @@ type task struct {
 	failure      error        // Of a review. Its spans then stay in doubt.
 	// skipped is what it left to a review as it started, until one has passed that.
 	skipped sample.Span
-	// blind is the spans that were judged while their samples may have been out of reach.
-	blind sample.Spans
-	// It was last reviewed in the view lookedIn, at lookedAt. The next time waits for lookPause.
-	lookedIn            uint64
-	lookedAt, lookPause sample.Time
 	// recalled is the holes that it was handed with its waiver, or that its front has left.
 	recalled []records.Skip
 	// staleThrough is the end of the last late span that the front's outputs lack.
@@ -121,6 +116,7 @@ type task struct {
 	// shown has the front's alerts of which it has given notice, and says whether that had their end.
 	shown map[records.AlertID]bool
 
+	blindness
 	securing
 	waits
 	urgency
