@@ -138,6 +138,7 @@ Release 0.1.0 kept samples in memory, and never judged a span twice. These say w
 | [checks-of-0.6.0](checks-of-0.6.0.md) | What did the scripts, the seeds and CI show after these fixes? |
 | [sweep-of-0.6.0](sweep-of-0.6.0.md) | Which of 3,000 new seeds fail on the release, and why? |
 | [failure-tail](failure-tail.md) | Why did some pictures take 20 s after an edge failed? |
+| [answering-without-a-holder](answering-without-a-holder.md) | How does a field gateway send a window's end before its failed edge is dropped? |
 | [recovery-baseline](recovery-baseline.md) | How did 0.5.0 fare when starved, slow or far behind? |
 | [stages-and-overload](stages-and-overload.md) | Does a farm come back from a blackout in stages, or from four minutes short of cores? |
 | [work-that-grows](work-that-grows.md) | What work does an edge do for being late, and what bounds it? |
