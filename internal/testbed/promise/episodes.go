@@ -1,6 +1,7 @@
 package promise
 
 import (
+	"context"
 	"fmt"
 	"math"
 	"slices"
@@ -91,7 +92,7 @@ type partition struct {
 
 // checkEpisodes evaluates each rule over what was sent, and compares the alerts one by one.
 // Normal signals keep every rule quiet, so it looks only where there is an event or an alert.
-func (c *checker) checkEpisodes() {
+func (c *checker) checkEpisodes(ctx context.Context) error {
 	of := func(r *rule, farm, turbine int) partition {
 		if r.plan.AcrossTurbines() {
 			turbine = 0
@@ -117,7 +118,10 @@ func (c *checker) checkEpisodes() {
 		}
 		raised[p] = append(raised[p], a)
 	}
-	_ = each(all, func(_ int, p partition) error {
+	return each(all, func(_ int, p partition) error {
+		if ctx.Err() != nil {
+			return context.Cause(ctx)
+		}
 		expected, got := map[api.Key][]oracle.Alert{}, map[api.Key][]*alert{}
 		for _, a := range raised[p] {
 			expected[a.Key], got[a.Key] = nil, append(got[a.Key], a)

@@ -144,7 +144,9 @@ func Check(ctx context.Context, rec *record.Run, progress *Progress, hq ...Headq
 		c.checkStanding(a)
 	}
 	c.checkStory()
-	c.checkEpisodes()
+	if err := c.checkEpisodes(ctx); err != nil {
+		return nil, err
+	}
 	c.checkStorms()
 	c.checkLink()
 	c.checkRefusals()

@@ -73,7 +73,9 @@ func TestASilenceThatOutlastsABlackoutInStagesIsDue(t *testing.T) {
 	p.Ended = p.Time(p.Story.Faults[0].At + 2*sample.Minute)
 	p.Rules = []record.Rule{{Rule: api.Rule{ID: 1, Text: "read nacelle temp | alert if silent for 10s"}, InForce: p.Origin}}
 	c := must.Get(newChecker(p.Run))
-	c.checkEpisodes()
+	if err := c.checkEpisodes(t.Context()); err != nil {
+		t.Fatal(err)
+	}
 	found := fmt.Sprint(c.violations)
 	for _, e := range p.outages() {
 		if isMissed := strings.Contains(found, fmt.Sprintf("turbine%d.", e.Turbine)); isMissed != (e.For == 70*second) {
