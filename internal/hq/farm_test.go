@@ -2,6 +2,7 @@ package hq_test
 
 import (
 	"errors"
+	"fmt"
 	"slices"
 	"strings"
 	"testing"
@@ -292,4 +293,21 @@ func TestAMachineThatHasLostItsQuorumLetsAMessengerGo(t *testing.T) {
 		r.powerOff(r.machines[1:]...)
 		r.await("the connection's end", 10*time.Second, f.pipe.isClosed)
 	})
+}
+
+func TestOnlyAMachineThatIsCutOffLetsItsFarmsGoAtOnce(t *testing.T) {
+	for _, isCutOff := range []bool{true, false} {
+		t.Run(fmt.Sprint(isCutOff), func(t *testing.T) {
+			inBubble(t, 3, 1, func(r *rig) {
+				leader, other := r.roles()
+				f := r.farm(1)
+				f.connect(other, records.Hello{})
+				time.Sleep(time.Second)
+				r.powerOff(slices.DeleteFunc(r.live(), func(m *machine) bool { return m == other || m != leader && !isCutOff })...)
+				if time.Sleep(2 * time.Second); f.pipe.isClosed() != isCutOff {
+					r.Errorf("its connection is closed: %t", f.pipe.isClosed())
+				}
+			})
+		})
+	}
 }

@@ -34,7 +34,7 @@ func (h *HQ) watch() {
 		trouble := h.Ready()
 		if trouble == nil {
 			ready = time.Now()
-		} else if time.Since(ready) > unreadyLimit {
+		} else if time.Since(ready) > unreadyLimit || h.slowness.isCutOff.Load() { // No election can help then.
 			h.dropSessions(trouble)
 			away = sample.Now()
 		}

@@ -25,6 +25,7 @@ const slowProblem = "It has been much slower than the other machines, so it has 
 type slowness struct {
 	spared    atomic.Pointer[presence.Eased]
 	refusesTo atomic.Pointer[time.Time]
+	isCutOff  atomic.Bool // From most of the machines that vote.
 }
 
 func (s *slowness) isSpared(name string) bool {
@@ -47,9 +48,15 @@ func (h *HQ) watchPace() {
 	crew := presence.Crew{Works: func(string) bool { return true }, Lacks: func(string) bool { return false }}
 	for chans.Sleep(h.ctx, chans.UntilNext(mesh.Beat)) {
 		crew.Members = crew.Members[:0]
+		margin := 0 // Of the voters in reach over the others.
 		for _, m := range h.archive.Members() {
-			crew.Members = append(crew.Members, m.Name)
+			if crew.Members = append(crew.Members, m.Name); m.Voter && fellows.Reachable(m.Name) {
+				margin++
+			} else if m.Voter {
+				margin--
+			}
 		}
+		h.slowness.isCutOff.Store(margin <= 0 && len(crew.Members) >= presence.LeastJudged)
 		pacer.Step(fellows.Statuses(), crew.Eased)
 		wasSpared := h.slowness.isSpared(self)
 		crew.Eased = pacer.Ease(crew)

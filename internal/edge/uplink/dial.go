@@ -124,7 +124,10 @@ func (u *Uplink) hold(ctx context.Context, current *line, from *Briefing) (next 
 	err = u.serve(held, current.Conn, from)
 	end()
 	if watcher.Wait(); next == nil {
-		return nil, err
+		if ctx.Err() == nil && u.leads() && u.Farm.Led() { // Its machine may have sent the farm to the others.
+			next = u.takeSpare(justHeard)
+		}
+		return next, err
 	}
 	u.Log.Warn("a headquarters machine has fallen silent, and another answers", "silent", current.Peer().Name)
 	return next, nil

@@ -64,7 +64,7 @@
 //     goes as a copy. This needs the batch protocol, whose batches show that nothing is missing.
 //   - An HQ machine's answer is 0.1 s overdue, or it has saved nothing for 0.25 s too long: The
 //     leader sends copies of unacknowledged alerts and windows' ends to the other machine.
-//   - The deputy is elected, or the leader gives its machine up: The spare becomes the farm's
+//   - The deputy is elected, or the leader gives its machine up or is sent away by it: The spare becomes the farm's
 //     connection, and windows' ends and their checks follow its hello at once. All else waits for HQ to say what it
 //     has.
 //
