@@ -21,8 +21,9 @@ type Stamps struct {
 	last, before stamped
 	paced        bool         // Of the last.
 	arrivals     sample.Spans // Of all messages but the last.
-	// The last chain may have begun at one stamp, and none later than at one arrival.
-	begun stamped
+	// The last chain may have begun at one stamp, and none later than at one arrival. Of those that were overtaken, none began after overtakenBegun.
+	begun          stamped
+	overtakenBegun sample.Time
 	// leap is the least by which a chain's start was overtaken, until some sample has come on time after all of it. Else it is zero.
 	leap sample.Time
 	// These are of the samples that are far back, and have not been overtaken.
@@ -40,7 +41,7 @@ func (s *Stamps) Add(next *Sample, period sample.Time) (isEvidence bool) {
 			return true
 		}
 	}
-	if !followsOn(s.last.stamp, next.Stamp, 0) || next.Arrived < s.last.arrived {
+	if !followsOn(s.last.stamp, next.Stamp, period) || next.Arrived < s.last.arrived {
 		s.begun = stamped{next.Stamp, max(s.begun.arrived, next.Arrived)}
 	}
 	if s.farFrom == 0 && next.lag() > FarBack-Tolerance {
@@ -69,7 +70,7 @@ func (s *Stamps) overtake(next *Sample, period sample.Time) bool {
 	if next.Arrived <= s.farFrom+Tolerance {
 		s.farFrom, s.far, s.holdsFar = 0, farLags{}, false
 	}
-	s.leap = min(cmp.Or(s.leap, sample.Forever), next.Stamp-s.begun.stamp)
+	s.leap, s.overtakenBegun = min(cmp.Or(s.leap, sample.Forever), next.Stamp-s.begun.stamp), s.begun.arrived
 	liesAmong := s.before.arrived <= next.Arrived && followsOn(s.before.stamp, next.Stamp, max(period, slowestStep))
 	return !liesAmong && !next.InOrder && !s.holdsFar && s.farFrom == 0
 }
@@ -90,7 +91,7 @@ func (s *Stamps) End() (found, unsettled bool) {
 	ended := s.Clone()
 	found = ended.endMessage() || ended.holdsFar
 	since := s.arrivalsUpTo(sample.Forever)
-	mayTakeOver := !since.Empty() && s.begun.arrived >= s.last.arrived-steadyWithin
+	mayTakeOver := s.overtakenBegun >= s.last.arrived-steadyWithin
 	// A backlog that has stalled for long is dated by its end.
 	isFarBack := s.farFrom != 0 && !OnTime(s.last.arrived-s.last.stamp, 0)
 	return found || mayTakeOver || since.Len() >= likelyAfter, isFarBack || !since.Empty()

@@ -73,6 +73,25 @@ func drawnLiveFirst(dice *rand.Rand, outage sample.Time, hasFaults bool) []log.E
 	return g.entries
 }
 
+// The first run ends, and the second begins, in one flush. They have no stamp in common.
+func TestAStepFarBackWithinAFlushIsEvidence(t *testing.T) {
+	var g liveFirst
+	for i := range 150 {
+		r := Reading{Time: tenth(i), Value: lively(i)}
+		if i >= 110 {
+			r.Time -= sample.Hour
+		}
+		if g.live = append(g.live, r); i == 109 {
+			g.send(tenth(150), &g.live, 50)
+		} else if i%50 == 49 {
+			g.send(tenth(i+1), &g.live, 50)
+		}
+	}
+	if c := Correct(g.entries, []Shape{oneSensor}, Lineages{}, sample.KindsOf(0), dating.Terms{Settled: tenth(100)}, tenth(150)); len(c.Clocks) != 1 {
+		t.Errorf("it finds the clocks %+v", c.Clocks)
+	}
+}
+
 func drawnOutage(dice *rand.Rand) sample.Time {
 	return []sample.Time{3, 12, 20, 20, 40, 40, 70, 640}[dice.IntN(8)] * second
 }
