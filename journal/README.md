@@ -159,7 +159,7 @@ Release 0.1.0 kept samples in memory, and never judged a span twice. These say w
 | [one-pass](one-pass.md) | How is the past read once for all of a lane's tasks? |
 | [backlogs](backlogs.md) | How does a farm take in backlogs, and work on when it is overloaded? |
 | [parked-frontiers](parked-frontiers.md) | How is a backlog judged only once, while silence and rules across turbines go on? |
-| [catching-up](catching-up.md) | What sets the pace at which a farm takes in a backlog? |
+| [catching-up](catching-up.md), [the-gate](the-gate.md) | What sets the pace at which a farm takes in a backlog? |
 | [one-scheduler](one-scheduler.md), [the-cliff](the-cliff.md) | How does an edge share its processors, and what does it take in when it has too few? |
 | [deputy](deputy.md) | How do pictures go on when a machine on the link fails? |
 | [storm-ends](storm-ends.md) | How do many windows end at once? |

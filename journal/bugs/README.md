@@ -21,7 +21,7 @@ With "No wrong answer", what is left concerns only tests, cost or reach. Open on
 | [brink-3](brink-3.md) | a backlog of over 10 minutes has every sample dated again | Mended in part |
 | [count-of-sensors](count-of-sensors.md) | health reads a backlog's notices again and again | Mended in part |
 | [engineer-3](engineer-3.md) | the worst value had no caveat when the peak was not seen | Mended in part |
-| [gauge-5](gauge-5.md) | one slow path between two edges keeps gateways out of an idle edge | Mended in part |
+| [gauge-5](gauge-5.md) | one slow path between two edges keeps gateways out of an idle edge | Mended |
 | [last-batches-unread](last-batches-unread.md) | a busy edge drops the last batches of a gateway that has died | Mended in part |
 | [latch-6](latch-6.md) | what the fixes to receivers left, or broke | Mended in part |
 | [live-first](live-first.md) | a gateway that sends live samples first never gets to its backlog | Mended in part |

@@ -8,4 +8,8 @@
 
 **Test.** `TestASlowPathKeepsNoLiveGatewayOutOfAnIdleEdge`. The door's other tests now send backlogs of a real size.
 
-**Left.** While an edge with such a path does take in backlogs, it still lets in one connection for each round trip.
+**The rest.** While such an edge did take in backlogs, it still let in one connection for each round trip, and 71 of 100 live writes got 503.
+A line write on a new connection now takes a turn at the gate, which a live one gives back at once. On the other protocols, a newcomer whose first samples are live lets the next one in.
+`TestLiveWritesOnNewConnectionsGetPastABacklogOnASlowPath` and `TestLiveGatewaysFollowOneAnotherIntoAnEdgeThatOwesAnswers` fail without that. It was not played on real processes.
+
+A batch or MQTT gateway with a backlog still takes a round trip of its own, and so does one that sends nothing. Those behind it wait for that.

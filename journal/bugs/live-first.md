@@ -15,7 +15,12 @@ On real processes, 18 of 27 turbines were cut off for 90 s. 100 s after their re
 
 **Wrong guess.** That the edges were short of processors, or that reviews took them. Their goroutines showed writes that waited, and logs and links that were idle.
 
-**Left.** A gateway whose round trip takes over its interval for other reasons still gains nothing. It needs a second connection. `long-backlog` has not been run to its end since.
+**After a blackout** it showed again, in `stages`. Edges that have just started see no leap, so a gateway that needs over 10 ms to make a message passed for patient as before.
+One now counts as waiting if a message has only samples that it had before the last answer (`edge/keep/pace.go`). An edge takes all time before it first heard a lane for a gap, and keeps a processor for the lane's live entries while parts of a backlog come between them.
+Without that, `TestALiveFirstGatewayGetsToItsBacklogAtEdgesThatHaveJustStarted` sends none of its backlog in 30 s.
+
+**Left.** A gateway whose round trip takes over its interval for other reasons still gains nothing. It needs a second connection. On three full edges whose host withheld 15%, trips took 110 to 130 ms, and those gateways were further behind after a minute than at their return.
+Other work is then ahead of each hop, and Go has no priorities ([the-gate](../the-gate.md)).
 
 **Found on the way.** A message of a backlog was meant to leave each report-on-change kind one notice for each second that it has. One that went sensor by sensor across a second's end left two for each sensor, and carries and reports spent a fifth of the edges' time on those.
 It now leaves at most two for a second (`edge/ingest/field/replays.go`): `TestABacklogsMessageLeavesAFewNoticesHoweverManySensorsItHas`.
