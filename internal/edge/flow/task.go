@@ -322,9 +322,18 @@ func (in *input) keep(stretch *series.Stretch, cursor sample.Time) {
 	if n := len(in.early); n > 0 && in.early[n-1].Span.To < stretch.Span.From {
 		in.early = nil
 	} else if n >= maxHeld || n >= maxEarly && in.early[0].Span.From > cursor {
-		in.early = slices.Delete(in.early, 0, n-maxEarly+1)
+		in.dropEarly(n - maxEarly + 1)
 	}
 	in.early = append(in.early, stretch)
+}
+
+// dropEarly drops the first few. It moves none of the rest, which may be thousands.
+func (in *input) dropEarly(n int) {
+	if clear(in.early[:n]); n == len(in.early) {
+		in.early = in.early[:0]
+	} else {
+		in.early = in.early[n:]
+	}
 }
 
 func (t *task) hasMissedPushes() bool {
@@ -340,7 +349,7 @@ func (t *task) takeEarly(i int, deaf sample.Spans) {
 	in := &t.channels[i]
 	for len(in.early) > 0 && t.front.canTake(i, in.early[0]) {
 		t.front.feed(i, in.early[0], deaf)
-		in.early = slices.Delete(in.early, 0, 1)
+		in.dropEarly(1)
 	}
 }
 

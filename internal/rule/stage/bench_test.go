@@ -148,3 +148,40 @@ func BenchmarkRefill(b *testing.B) {
 		})
 	}
 }
+
+// BenchmarkReview gives a turbine's tasks 20 s at a time, in which each sensor has its own times and its own run.
+func BenchmarkReview(b *testing.B) {
+	const length = 20 * second
+	for _, c := range loads[:3] {
+		b.Run(c.name, func(b *testing.B) {
+			cat, rng := catalog.Reference(1, 1), rand.New(rand.NewPCG(1, 1))
+			runs, samples := make([][]byte, len(cat.Kinds)), 0
+			for _, k := range cat.Kinds {
+				for sensor := range k.Count {
+					var times []sample.Time
+					var values []float64
+					for at, step := epoch, second/sample.Time(k.Hz); at < epoch+length; at += step {
+						times, values = append(times, at+1+sample.Time(rng.Int64N(int64(step)))), append(values, 50+rng.NormFloat64())
+					}
+					r := sample.Run{Kind: k.ID, First: sensor, Sensors: 1, Count: len(times), Start: times[0], Wide: true}
+					r.Times, r.Values = sample.AppendTimes(nil, times), sample.AppendValues(nil, values, true)
+					runs[k.ID], samples = r.Append(runs[k.ID]), samples+r.Count
+				}
+			}
+			rule, span := check(b, c.rule, cat), sample.Span{From: epoch, To: epoch + length}
+			for b.Loop() {
+				for _, p := range stage.Partitions(rule, cat, 1) {
+					task := stage.New(rule, cat, 1, p, epoch)
+					task.HearApart()
+					for _, g := range task.Inputs() {
+						if task.FeedAll(1, runs[g.Kind], span); task.TestsSilence() {
+							task.HearAll(1, runs[g.Kind], span)
+						}
+					}
+					task.Advance(span.To, nil)
+				}
+			}
+			b.ReportMetric(float64(b.Elapsed())/float64(b.N*samples), "ns/sample")
+		})
+	}
+}

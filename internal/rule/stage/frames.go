@@ -138,7 +138,7 @@ func (r *reader) readFrame(in *inlet, encoded []byte, to sample.Time) (next samp
 		first, _ := frame.Cells(sensor)
 		in.cells = append(in.cells, first)
 	}
-	values, value := sample.Run{Wide: frame.Wide, Values: frame.Values}, r.row[:1]
+	value := r.row[:1]
 	next = sample.Forever
 	for i, cell := range in.cells {
 		column := in.column + i
@@ -149,14 +149,14 @@ func (r *reader) readFrame(in *inlet, encoded []byte, to sample.Time) (next samp
 				break
 			}
 			if r.sink != nil {
-				decode(value, &values, cell)
+				value[0] = valueAt(frame.Values, cell, frame.Wide)
 				r.sink.add(t, column, value, false)
 				r.value[column] = value[0]
 			}
 			r.at[column] = t
 		}
-		if r.sink == nil && cell > in.cells[i] {
-			decode(r.value[column:][:1], &values, cell-1)
+		if r.sink == nil && cell > in.cells[i] && !r.onlyHears {
+			r.value[column] = valueAt(frame.Values, cell-1, frame.Wide)
 		}
 		in.cells[i], r.heard = cell, max(r.heard, r.at[column])
 	}

@@ -19,6 +19,8 @@ type reader struct {
 	row    []float64
 	summer *rolling // The sink, if it can sum whole runs of good float32 values.
 
+	// onlyHears says that its values mean nothing.
+	onlyHears bool
 	// inOrder makes rows reach the sink in rising time across all columns.
 	inOrder bool
 	due     []dueRow
@@ -49,12 +51,13 @@ type inlet struct {
 type queued struct {
 	sample.Run
 	next int         // The first row not yet read.
+	last sample.Time // That of its last row.
 	due  sample.Time // Its wave's. No run of that starts sooner, and none of an earlier one later.
 }
 
 // rowsThrough counts the rows at or before t. Few are ever due, so it looks on from next.
 func (q *queued) rowsThrough(t sample.Time) int {
-	if q.End() <= t {
+	if q.last <= t {
 		return q.Count
 	}
 	end := q.next
@@ -127,7 +130,7 @@ func (in *inlet) push(r *sample.Run) {
 	}
 	in.queue = slices.Grow(in.queue, 1)[:len(in.queue)+1] // Appending would copy the run twice.
 	q := &in.queue[len(in.queue)-1]
-	q.Run, q.next, q.due = *r, 0, due
+	q.Run, q.next, q.last, q.due = *r, 0, r.End(), due
 }
 
 // skip drops the input in a span, whether it is queued already or comes later.
@@ -216,14 +219,21 @@ func (r *reader) drain(to sample.Time) {
 		return
 	}
 	for _, in := range r.inlets {
+		hasEnded := false
 		for i := in.head; i < len(in.queue) && in.queue[i].due <= to; i++ {
 			q := &in.queue[i]
-			if end := q.rowsThrough(to); end > q.next {
+			switch end := q.rowsThrough(to); {
+			case end == q.next:
+			case q.Sensors == 1 && q.Quality == nil && (r.summer == nil || q.Wide):
+				r.readAlone(in.column+q.First-in.first, &q.Run, q.next, end)
+				q.next = end
+			default:
 				r.read(in, &q.Run, q.next, end)
 				q.next = end
 			}
+			hasEnded = hasEnded || q.next == q.Count
 		}
-		if len(in.queue) > 0 {
+		if hasEnded {
 			in.dropRead(to)
 		}
 		if len(in.frames) > 0 {
@@ -302,6 +312,27 @@ func (r *reader) read(in *inlet, run *sample.Run, lo, hi int) {
 		at[i] = t
 	}
 	r.heard = max(r.heard, t)
+}
+
+// readAlone is read for one sensor's run with no flags. Where sensors have their own times, each tick has a row or a few of each.
+func (r *reader) readAlone(column int, run *sample.Run, lo, hi int) {
+	for row := lo; r.sink != nil && row < hi; row++ {
+		r.row[0] = valueAt(run.Values, row, run.Wide)
+		r.sink.add(run.Time(row), column, r.row[:1], false)
+	}
+	if !r.onlyHears {
+		r.value[column] = valueAt(run.Values, hi-1, run.Wide)
+	}
+	t := run.Time(hi - 1)
+	r.at[column], r.heard = t, max(r.heard, t)
+}
+
+// valueAt is decode for one cell.
+func valueAt(values []byte, cell int, wide bool) float64 {
+	if wide {
+		return finite(math.Float64frombits(binary.LittleEndian.Uint64(values[8*cell:])))
+	}
+	return finite(float64(math.Float32frombits(binary.LittleEndian.Uint32(values[4*cell:]))))
 }
 
 func (r *reader) addFlagged(t sample.Time, column int, values []float64, quality []byte) {

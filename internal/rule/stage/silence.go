@@ -106,7 +106,14 @@ func (t *Task) HearApart() {
 		return
 	}
 	s.read = t.newReader(t.read, t.cond.Read)
+	s.read.onlyHears = true
 	t.readers, t.partners = append(t.readers, s.read), append(t.partners, s.read)
+}
+
+// onlyShowsSource reports whether nothing but a probe goes by the samples that the task is fed. Those need not be read tick by tick.
+func (t *Task) onlyShowsSource() bool {
+	d := t.detector
+	return d != nil && d.silence != nil && d.silence.read != t.source && len(t.steps) == 0 && t.source.sink == nil
 }
 
 // Hear is Feed for the "silent" tests, after HearApart. The run's rows are the times at

@@ -2,6 +2,7 @@ package stage_test
 
 import (
 	"fmt"
+	"reflect"
 	"slices"
 	"testing"
 
@@ -96,4 +97,29 @@ func TestDeafnessJoinsNoFaultsOfABacklog(t *testing.T) {
 		task.Feed(1, run)
 	}
 	wantEvents(t, task.Advance(epoch+200*second, nil), "50 raised alert", "52 cleared alert", "70 raised alert", "72 cleared alert", "120 raised warn")
+}
+
+func TestATestOfSilenceAloneShowsTheSameHoweverFarItAdvancesAtOnce(t *testing.T) {
+	c := &plan.Condition{Read: []plan.Sensors{{Kind: shake}}, Clear: plan.Clear{For: second}, Tests: []plan.Test{{Severity: plan.Warn, Check: plan.Silent, For: 20 * second}}}
+	advanced := func(to, step sample.Time) (*stage.Task, []stage.Event) {
+		task := stage.New(c, smallFleet(), 1, stage.Partition{Turbine: 1}, epoch)
+		task.HearApart()
+		for _, run := range []*sample.Run{shaking(1, 70, 1), shaking(71, 72, 2), shaking(300, 310, 3), shaking(311, 400, 4)} {
+			task.Feed(1, run)
+			task.Hear(1, run)
+		}
+		var events []stage.Event
+		for at := step; at < to+step; at += step {
+			events = task.Advance(epoch+min(at, to), events)
+		}
+		return task, events
+	}
+	for _, to := range []sample.Time{60 * second, 72*second + 50*ms, 250 * second, 305 * second, 350 * second} {
+		slow, want := advanced(to, plan.Tick)
+		if quick, got := advanced(to, to); !reflect.DeepEqual(got, want) || fmt.Sprint(quick.Probe(1)) != fmt.Sprint(slow.Probe(1)) {
+			t.Errorf("at %v it gives %v and shows %v, want %v and %v", to, got, quick.Probe(1), want, slow.Probe(1))
+		}
+	}
+	_, events := advanced(350*second, 350*second)
+	wantEvents(t, events, "92 raised warn", "301 cleared warn")
 }

@@ -248,7 +248,11 @@ func (t *Task) run(to sample.Time) {
 	for _, r := range t.readers {
 		r.prepare(t.now)
 	}
+	onlyShows := t.onlyShowsSource()
 	for t.now < to {
+		if onlyShows && t.now-t.source.heard > t.settling {
+			t.source.drain(t.now)
+		}
 		if t.now-t.source.heard > t.settling && t.now%plan.Tick == 0 && t.passIdleTime(to) {
 			continue
 		}
@@ -264,7 +268,7 @@ func (t *Task) run(to sample.Time) {
 		for _, r := range t.partners {
 			r.drain(t.now)
 		}
-		if t.relay == nil {
+		if t.relay == nil && (!onlyShows || t.now == to) {
 			t.source.drain(t.now)
 		}
 		if t.now == next {
