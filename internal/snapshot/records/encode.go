@@ -1,7 +1,9 @@
 package records
 
 import (
+	"bytes"
 	"fmt"
+	"sync"
 
 	"github.com/fxamacker/cbor/v2"
 
@@ -18,13 +20,21 @@ const (
 )
 
 var (
-	encoding = must.Get(cbor.EncOptions{Sort: cbor.SortCoreDeterministic, NaNConvert: cbor.NaNConvertNone}.EncMode())
+	encoding = must.Get(cbor.EncOptions{Sort: cbor.SortCoreDeterministic, NaNConvert: cbor.NaNConvertNone}.UserBufferEncMode())
 	decoding = must.Get(cbor.DecOptions{MaxArrayElements: 1 << 26, MaxMapPairs: 1 << 26, UTF8: cbor.UTF8DecodeInvalid}.DecMode())
 )
 
+// drafts are Marshal's buffers. None outlasts its call.
+var drafts = sync.Pool{New: func() any { return new(bytes.Buffer) }}
+
 // Marshal encodes a record with its format version. Equal records give equal bytes.
 func Marshal(record any) []byte {
-	return append([]byte{version}, must.Get(encoding.Marshal(record))...)
+	draft, _ := drafts.Get().(*bytes.Buffer)
+	defer drafts.Put(draft)
+	draft.Reset()
+	draft.WriteByte(version)
+	must.Do(encoding.MarshalToBuffer(record, draft))
+	return bytes.Clone(draft.Bytes())
 }
 
 // Pack is Marshal with compression, for the link.
