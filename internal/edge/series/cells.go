@@ -18,9 +18,15 @@ type cell struct {
 	turn       uint16 // Its entry's, in a chain.
 }
 
+// usualRoom is the most cells that live samples need.
+const usualRoom = 1024
+
 // appendCells decodes those of a section that are of its first sensors. It reports whether it has nothing else, and all are Timed,
 // with no Status, and outdated by no rewiring.
 func appendCells(cells []cell, section []byte, sensors int, rewired Rewirings) (_ []cell, plain bool) {
+	if guess := len(section) / usualSize; guess > usualRoom { // A backlog's would outgrow its room many times.
+		cells = slices.Grow(cells, guess)
+	}
 	plain = true
 	in := openBody(log.SectionBody(section))
 	for in.next() {

@@ -22,6 +22,7 @@ type room struct {
 	timely        [][]sample.Time // By sensor, for batches.
 	rows          []float64
 	bytes         []byte
+	watched       []cell // For a Watch.
 	// These are for sensor.resolve.
 	unsorted []logged
 	resolved sensor

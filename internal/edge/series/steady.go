@@ -149,7 +149,6 @@ func (s *steady) forget(t, heard sample.Time) {
 	if s.hadCaveats { // The next may go by each sensor's last sample.
 		t -= s.shape.margin()
 	}
-	const usualRoom = 1024
 	isTooRoomy := cap(s.cells) > max(usualRoom, 8*len(s.cells)) && s.newest != nil // As after a backlog.
 	if s.cells, s.newest = dropThrough(s.cells, t), nil; isTooRoomy {
 		s.cells = append([]cell(nil), s.cells...)

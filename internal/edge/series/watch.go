@@ -54,8 +54,7 @@ func (w Wait) AwaitsOnlyALook() bool { return w.Settled == w.Reached-changesReve
 type Watch struct {
 	Wait
 	shape    Shape
-	feed     *Feed  // Nil for AddUnread.
-	cells    []cell // A buffer.
+	feed     *Feed // Nil for AddUnread.
 	sensors  []dating.Watch
 	apart    []apart // By kind, as sensors then is, for AddUnread.
 	gateways []*gatewayWatch
@@ -185,12 +184,10 @@ func (w *Watch) Forget(kind sample.KindID) {
 
 // addSamples gives each of some sensors, from the first on, its samples of a section.
 func (w *Watch) addSamples(sensors []dating.Watch, section []byte, e *log.Entry, now sample.Time) {
-	const usualRoom = 1024
-	cells, _ := appendCells(w.cells[:0], section, len(sensors), "")
-	if cap(cells) <= usualRoom {
-		w.cells = cells
-	}
-	w.addCells(sensors, cells, e, now)
+	own := roomFor(len(section) / usualSize)
+	defer own.leave()
+	own.watched, _ = appendCells(own.watched[:0], section, len(sensors), "")
+	w.addCells(sensors, own.watched, e, now)
 }
 
 func (w *Watch) addCells(sensors []dating.Watch, cells []cell, e *log.Entry, now sample.Time) {
