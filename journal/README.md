@@ -45,6 +45,7 @@ Release 0.1.0 kept samples in memory, and never judged a span twice. These say w
 | [horizon](horizon.md) | What keeps the data of a detector that is far behind? |
 | [failover](failover.md) | How did alerts resume within 2 s? |
 | [hot-path](hot-path.md), [the-way-in](the-way-in.md) | Where did an edge's processor time go? |
+| [calm-cost](calm-cost.md) | What does an edge cost all the time, and what keeps that above its goals? |
 | [field-protocols](field-protocols.md), [last-values](last-values.md) | How were samples without numbers put in order, and last values kept? |
 | [resend](resend.md) | How were lost spans got back from gateways? |
 | [overload](overload.md) | What went wrong on starved machines? |
