@@ -33,8 +33,8 @@ const (
 	turnCost = 16 << 10
 	// A connection's weight is the bytes that a second of its backlog has, within these limits. The least gets a sixteenth of the most.
 	leastWeight, mostWeight = 32 << 10, 512 << 10
-	// What is not worked off in workPatience counts as if it were. So no machine can stop all backlogs.
-	workPatience = 2 * time.Second
+	// A turn keeps its part of the room for readPatience, and what it has brought does for workPatience. So no connection or machine can stop all backlogs.
+	readPatience, workPatience = 400 * time.Millisecond, 2 * time.Second
 )
 
 // Gate gives backlogs the capacity that live samples leave. Those wait at it only if they are themselves more than the farm can take.
@@ -146,7 +146,17 @@ func (g *Gate) letIn() {
 func (p *Place) beginTurn() {
 	g := p.gate
 	g.expected, g.served = g.expected+p.owed, max(g.served, p.rank)
-	p.expected, p.owed = p.owed, 0
+	p.expected, p.owed, p.isInside = p.owed, 0, true
+	p.lapse = time.AfterFunc(readPatience, func() {
+		g.mu.Lock()
+		defer g.mu.Unlock()
+		p.giveBackRoom()
+	})
+}
+
+func (p *Place) giveBackRoom() {
+	p.gate.expected, p.expected = p.gate.expected-p.expected, 0
+	p.gate.letIn()
 }
 
 // Place is one connection's at a Gate. One goroutine at a time may use it. A nil Place never waits.
@@ -165,7 +175,9 @@ type Place struct {
 	owed         int // Since its last turn.
 	rank, number int // The lowest rank goes first, and of those the highest number.
 	index        int // In the line.
-	expected     int // Its part of the gate's, which is zero unless it has a turn.
+	isInside     bool
+	expected     int // Its part of the gate's, until it leaves or its turn lapses.
+	lapse        *time.Timer
 	hasBrought   bool
 	// Its backlog has so far cost backlogCost, for the samples of backlogSpan.
 	backlogCost int
@@ -229,7 +241,7 @@ func (p *Place) Enter(ctx context.Context) error {
 	g.mu.Lock()
 	defer g.mu.Unlock()
 	p.endWait()
-	if p.expected > 0 {
+	if p.isInside {
 		chans.Drain(p.turn)
 		return nil
 	}
@@ -290,8 +302,11 @@ func (p *Place) Leave(entries ...log.Entry) {
 			g.admitOne() // It has taken nobody's place at the door.
 		}
 	}
-	g.expected, p.expected = g.expected-p.expected, 0
-	g.letIn()
+	if p.isInside {
+		p.isInside = false
+		p.lapse.Stop()
+	}
+	p.giveBackRoom()
 }
 
 // restates reports whether a message is live but for a few changes. A gateway may report its values again with the times at which they last changed.

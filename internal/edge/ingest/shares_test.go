@@ -80,3 +80,17 @@ func TestABacklogWaitsForNoOtherEdgeWhileThereIsRoom(t *testing.T) {
 		}
 	})
 }
+
+func TestAConnectionThatHangsInItsTurnStopsNoOtherBacklog(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		gate := ingest.NewGate(2, func(context.Context) {})
+		go gate.Run(t.Context())
+		ctx, cancel := context.WithTimeout(t.Context(), time.Second)
+		defer cancel()
+		for range 2 {
+			place := gate.NewPlace()
+			place.Expect(1 << 20)
+			must(t, place.Enter(ctx))
+		}
+	})
+}
