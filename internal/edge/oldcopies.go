@@ -46,9 +46,10 @@ func (h *holders) primarySince(id laneID, lane *route.Lane, now sample.Time) sam
 	case is.primary == was.standby:
 		is.primarySince = was.standbySince
 	}
-	if is.standby == was.standby {
+	switch is.standby {
+	case was.standby:
 		is.standbySince = was.standbySince
-	} else if is.standby == was.primary {
+	case was.primary:
 		is.standbySince = was.primarySince
 	}
 	if h.lanes == nil {
