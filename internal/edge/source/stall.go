@@ -1,8 +1,11 @@
 package source
 
 import (
+	"cmp"
 	"context"
+	"slices"
 
+	"github.com/windsnap/windsnap/internal/edge/dating"
 	"github.com/windsnap/windsnap/internal/edge/log"
 	"github.com/windsnap/windsnap/internal/edge/state"
 	"github.com/windsnap/windsnap/internal/sample"
@@ -18,10 +21,32 @@ func (c *channel) leaptIn(ctx context.Context, piece *records.Piece) cause {
 	leapt := cause{Reason: records.NotDated, Detail: leaptWords, IsOpen: true}
 	for _, u := range undated {
 		if u.Group.Turbine == c.turbine && u.Leapt.Has(c.group.Kind) && u.Hole.From < piece.Span.To && piece.Span.From < u.Arrived {
-			leapt.Spans = leapt.Spans.Add(sample.Span{From: u.Hole.From, To: min(c.backlogEnd(ctx, &u), u.Arrived)})
+			leapt.Spans = leapt.Spans.Add(sample.Span{From: c.onTimeThrough(ctx, u.Hole, piece), To: min(c.backlogEnd(ctx, &u), u.Arrived)})
 		}
 	}
 	return leapt
+}
+
+// onTimeThrough returns where a leap may begin. A doubt begins with any gap, and outlasts an outage that soon follows.
+// If the samples between those came on time, the gap is no part of the backlog.
+func (c *channel) onTimeThrough(ctx context.Context, hole sample.Span, piece *records.Piece) sample.Time {
+	const provedWithin = 20 * sample.Second
+	span := sample.Span{From: hole.From, To: hole.To + provedWithin}
+	if piece.Span.From > span.To {
+		return hole.From
+	}
+	query := log.Query{Turbine: c.turbine, Kinds: sample.KindsOf(c.group.Kind), Span: span, Bare: true, OnlyField: true, InTurn: true}
+	entries := slices.DeleteFunc(slices.Clone(c.ask(ctx, query, span).Entries), func(e log.Entry) bool { return e.Flags != 0 || e.Span.To <= hole.To })
+	slices.SortFunc(entries, func(a, b log.Entry) int { return cmp.Compare(a.Arrived, b.Arrived) })
+	through, isLate := hole.From, false
+	for _, e := range entries {
+		if isLate = isLate || !dating.OnTime(e.Arrived-e.Span.To, 0); !isLate {
+			through = max(through, e.Span.To)
+		} else if e.Span.To <= through { // Another sensor's backlog may have leapt there.
+			return hole.From
+		}
+	}
+	return through
 }
 
 // backlogEnd returns how far a wait's source has got. Only the logs know, if an earlier primary heard it last.

@@ -163,3 +163,14 @@ func playUndatedPause(t *testing.T, faults ...fault) {
 		}
 	})
 }
+
+// The samples after that pause came on time, so no step of their clock can have made it.
+func TestAPauseJustBeforeAnOutageIsNoLeapOfItsBacklog(t *testing.T) {
+	s := loneTurbine(line, oldestFirst)
+	s.gatewayBits = 2e5
+	s.befall(0, sim.Silence, 10*second, 6*second, 0)
+	s.befall(0, sim.Outage, 24*second, 130*second, 0)
+	s.befall(0, sim.Outage, 175*second, minute, 0)
+	s.trip(rawLimit, 1, 1, 30*second)
+	play(t, s, outlast(minute), nil)
+}
