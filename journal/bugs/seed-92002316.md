@@ -11,4 +11,6 @@ Neither function has changed since cbaa4004. Why only some orders show it was no
 
 **A wrong guess:** that the shuffled backlog had passed for a step back. A print in `wentback.go` showed no such wait.
 
-**Open.** A leap should begin after the last sample that came on time. That was not tried. The seed is its test.
+**Fix.** A leap begins after the samples that came on time straight after the doubt's first gap (`channel.onTimeThrough`).
+
+**Test.** `TestAPauseJustBeforeAnOutageIsNoLeapOfItsBacklog` failed before. The seed had moved off the bug by then.

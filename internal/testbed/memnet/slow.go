@@ -28,6 +28,18 @@ func (w *World) Slow(addrs []string, s Slowness) {
 	}
 }
 
+// Drain lets every stream have its booked turn now. Turns outlast their bottleneck, and one that is far too slow may have booked minutes of them.
+func (w *World) Drain() {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	for _, host := range w.hosts {
+		for c := range host.conns {
+			c.turnEnds = time.Time{}
+		}
+	}
+	w.changed.fire()
+}
+
 // book returns when a turn for some bytes ends.
 func (b *bottleneck) book(size int) time.Time {
 	b.free = time.Now().Add(b.wait() + b.Turn)

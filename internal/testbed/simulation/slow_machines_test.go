@@ -4,6 +4,7 @@ import (
 	"testing"
 
 	"github.com/windsnap/windsnap/internal/sample"
+	"github.com/windsnap/windsnap/internal/testbed/sim"
 )
 
 // Stories of machines that answer, and get too little done.
@@ -114,4 +115,21 @@ func TestAnEdgeThatStaysSlowIsTriedEverMoreSeldom(t *testing.T) {
 			r.Errorf("it gave up its work %d times in five minutes", spells)
 		}
 	})
+}
+
+// The gateway reaches only the third edge, which loses its disk, and then none until 280 s. Another edge's network is slow until 226 s.
+func TestAGapIsNotPutDownToEdgesThatHaveLongBeenBack(t *testing.T) {
+	s := small(rawLimit)
+	s.turbines, s.edges, s.hz = 1, 5, 2
+	s.gateways = []habit{{protocol: line, components: []string{"nacelle", "grid"}, every: 500 * milli}}
+	s.trip(rawLimit, 1, 1, 38*second)
+	s.befall(0, sim.Silence, 44*second, 4*minute, 0)
+	s.add(away(isolate, 3, 35_000, 45_000), away(wipe, 3, 44_900, 45_900))
+	s.add(fault{kind: slowNetwork, value: 2e4, at: 46 * second, length: 3 * minute, farm: 1, machine: 2})
+	play(t, s, func(r *run) {
+		r.at(226*second+milli, r.net.Drain)
+		for i, from := range []sample.Time{0, 0, 44 * second, 0, 0} {
+			r.at(from, func() { r.at(280*second, r.cut(gatewayAddr(1, 1, 1), r.groups[1].machines[i].addr())) })
+		}
+	}, nil)
 }
