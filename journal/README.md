@@ -158,6 +158,7 @@ Release 0.1.0 kept samples in memory, and never judged a span twice. These say w
 | [at-a-limit](at-a-limit.md) | When is a value at its limit, and not beyond it? |
 | [reading-the-past](reading-the-past.md) | In what order does a farm do the work that a failover or a backlog leaves? |
 | [one-pass](one-pass.md) | How is the past read once for all of a lane's tasks? |
+| [flat-reads](flat-reads.md) | What does one read of the past cost, and what is read that nobody needs? |
 | [backlogs](backlogs.md) | How does a farm take in backlogs, and work on when it is overloaded? |
 | [parked-frontiers](parked-frontiers.md) | How is a backlog judged only once, while silence and rules across turbines go on? |
 | [catching-up](catching-up.md), [the-gate](the-gate.md) | What sets the pace at which a farm takes in a backlog? |

@@ -1142,3 +1142,5 @@ With "No wrong answer", what is left concerns only tests, cost or reach. Open on
 | [hinge-3](hinge-3.md) | one edge had a stopped release installed on its whole farm, and made final | Mended |
 | [hinge-4](hinge-4.md) | closing a port held up upgrades, and going back | Mended |
 | [prober-race](prober-race.md) | Modbus's prober read a block's state as the poller wrote it | Mended |
+| [outdated-chain](outdated-chain.md) | after an import, a rewired sensor could have its old node's values | Mended |
+| [spare-period](spare-period.md) | a backlog near a change of session stayed `unverified` in some reads | Mended |

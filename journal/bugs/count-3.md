@@ -48,3 +48,5 @@ In the 50 s after the return, the edges took 120 processor-seconds of the 150 th
 With [one pass](../one-pass.md), on a busy computer, the last alert came after 31 s, and 4 were provisional after 55 s. The edges still made about 7,500 reviews of some 170 s each, so what is listed again is the next thing to trace.
 
 With fronts that [back up](../one-pass.md#backing-up), on three quiet cores, the last alert came after 48 s, and none was provisional after 55 s.
+
+With [flat reads](../flat-reads.md), on three cores of which a fifth was withheld, the last alert came after 54 s, and 104 were provisional. A trace showed about ten reviews a task, each of some 150 s, as the census listed old spans for 40 s. Legs waited about a second each for repairs.
