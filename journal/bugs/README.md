@@ -21,6 +21,7 @@ With "No wrong answer", what is left concerns only tests, cost or reach. Open on
 | [brink-3](brink-3.md) | a backlog of over 10 minutes has every sample dated again | Mended in part |
 | [count-of-sensors](count-of-sensors.md) | health reads a backlog's notices again and again | Mended in part |
 | [engineer-3](engineer-3.md) | the worst value had no caveat when the peak was not seen | Mended in part |
+| [seed-92002316](seed-92002316.md) | a reboot's gap is `not_dated` during a later backlog | Mended |
 | [gauge-5](gauge-5.md) | one slow path between two edges keeps gateways out of an idle edge | Mended |
 | [last-batches-unread](last-batches-unread.md) | a busy edge drops the last batches of a gateway that has died | Mended in part |
 | [latch-6](latch-6.md) | what the fixes to receivers left, or broke | Mended in part |
@@ -42,7 +43,6 @@ With "No wrong answer", what is left concerns only tests, cost or reach. Open on
 | [wallclock-2](wallclock-2.md) | an edge's clock is set back, and its gateways' alerts are withdrawn | Mended in part |
 | [wallclock-6](wallclock-6.md) | one edge's fast clock makes its twin gateways silent | Mended in part |
 | [wallclock-3](wallclock-3.md) | an edge whose clock is ahead makes its field gateways silent | Mended in part |
-| [seed-92002316](seed-92002316.md) | a reboot's gap is `not_dated` during a later backlog | Open |
 | [seed-92001189](seed-92001189.md) | an alert is late after starved edges lose their quorum | Open |
 | [seed-92000952](seed-92000952.md) | a step back of whole flushes, in a shuffled backlog, is dated one flush late | Open |
 | [seed-63100032](seed-63100032.md) | an alert is late if a clock steps back as an edge restarts | Open |
@@ -66,7 +66,6 @@ With "No wrong answer", what is left concerns only tests, cost or reach. Open on
 | [history-before-birth](history-before-birth.md) | a Sparkplug birth is held against a value that history has replaced | Mended |
 | [empty-end](empty-end.md) | an edge crashes as it stands in for an end with no sample | Mended |
 | [stale-tally](stale-tally.md) | health counts a message as parked that has been read | Mended |
-| [stale-away](stale-away.md) | a gap is put down to edges that have long been back | Open |
 | [rounded-overtaken](rounded-overtaken.md) | the rest of a rounded second leaves no hole if the next overtakes it | Open |
 | [rounded-twice](rounded-twice.md) | a twin's rounded samples count twice after a step back | Mended |
 | [seed-91000186](seed-91000186.md) | a birth's sample counts twice after a step back | Mended |
@@ -632,6 +631,7 @@ With "No wrong answer", what is left concerns only tests, cost or reach. Open on
 | [ops-12](ops-12.md) | at an HQ of two machines, a lost one can't be replaced by `join` | Limit |
 | [seed-24400016](seed-24400016.md) | a record dates a blackout a second too early | Mended |
 | [blackout-2](blackout-2.md) | a partial record leaves one lost sample unlisted | Mended |
+| [stale-away](stale-away.md) | a gap is put down to edges that have long been back | No wrong answer |
 | [blackout-1](blackout-1.md) | 191 acknowledged samples seemed lost in a blackout | No wrong answer |
 | [move-1](move-1.md) | a record's last revision keeps a related stream's times from before a move | Mended |
 | [seed-71200254](seed-71200254.md) | a record blames a source for samples that wait to be moved | Mended |
