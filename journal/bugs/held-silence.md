@@ -4,7 +4,8 @@
 
 **How it showed.** 133 provisional silences were raised for gateways that had samples to send, against 163 before that fix. The runs ended before they showed whether those are withdrawn.
 
-**Open.** There is no test. Time in which an edge takes nothing from a gateway should not count as listening.
+**In the simulation** they are confirmed. A gateway that waits for each answer sends nothing while an overloaded farm owes it one, and `silent` goes by arrivals.
 
-By the code, a gateway goes unheard in three ways: its connections wait at the door, its line writes get 503 at the gate, or its entries lie in the queues between edges. Line writes no longer wait at the door.
-A silence goes only by the logs and the ledger, and an edge does not know the turbines of a connection that it has not read. So a fix needs the ledger to record when an edge kept anybody out, as it does when the farm was deaf. That was not built.
+**Open.** Time in which an edge owes a gateway an answer should not count as listening for that gateway. The farm has that only for all of them at once, so it needs a span for each turbine in the ledger, which tasks go by, and the checks must learn it too.
+
+**Test.** `TestKnownAGatewayThatTheFarmHoldsBackIsNotSilent`, an expected failure.

@@ -33,8 +33,11 @@ func (f *Follower) repeatDue(ctx context.Context) {
 	maps.DeleteFunc(f.unmet, func(_ records.AlertID, s scan) bool { return s.through > now || s.again < now-lookWithin })
 	f.Read(func(farm *state.State) {
 		isDue := func(t *turns, m *moment) bool {
-			task, scanned := farm.TaskAt(m.alert, now), f.unmet[m.ID]
-			return now >= scanned.again && task != nil && task.Owner == f.Self && m.moveToRepeat(t, scanned.through, now)
+			if scanned := f.unmet[m.ID]; now < scanned.again || !m.moveToRepeat(t, scanned.through, now) {
+				return false
+			}
+			task := farm.TaskAt(m.alert, now)
+			return task != nil && task.Owner == f.Self
 		}
 		for _, moments := range dueMoments(farm, now, isDue) {
 			repeats = append(repeats, repeatOf(farm, moments))

@@ -85,3 +85,15 @@ func TestKnownWhatAnEdgeIsShownIsOfNoUseAtHeadquarters(t *testing.T) {
 		}
 	})
 }
+
+// The gateway has samples throughout, and waits for each answer. Every edge is overloaded for a minute.
+func TestKnownAGatewayThatTheFarmHoldsBackIsNotSilent(t *testing.T) {
+	s := loneTurbine(mqttJSON, oldestFirst)
+	s.rules = []rule{silent}
+	s.add(fault{kind: overload, value: 0.1, at: 10 * second, length: minute, farm: 1})
+	play(t, s, nil, func(r *run) {
+		if len(r.listed) > 0 {
+			r.Errorf("it has %d silences", len(r.listed))
+		}
+	})
+}
