@@ -138,7 +138,7 @@ func (c *columns) reset(rows int) {
 	c.all = slices.Grow(c.all[:0], c.shape.Sensors)[:c.shape.Sensors]
 	for i := range c.all {
 		own := &c.all[i]
-		*own = sensorColumn{samples: slices.Grow(own.samples[:0], rows), untimely: own.untimely[:0], resent: own.resent[:0]}
+		*own = sensorColumn{samples: emptied(own.samples, rows), untimely: own.untimely[:0], resent: own.resent[:0]}
 	}
 }
 
@@ -330,7 +330,7 @@ func (c *columns) appendLate(list records.Caveats, index int) records.Caveats {
 
 // unpack returns some samples of a sensor as a group would have them. That is good until the next.
 func (c *columns) unpack(index int, samples []flatSample) *sensor {
-	c.unpacked = slices.Grow(c.unpacked[:0], len(samples))[:len(samples)]
+	c.unpacked = emptied(c.unpacked, len(samples))[:len(samples)]
 	for i, s := range samples {
 		l := &c.unpacked[i]
 		*l = c.sources[s.source]
@@ -365,7 +365,7 @@ func (r *room) encodeFlat() []byte {
 		count += len(c.all[i].within(c.span))
 	}
 	served.reset()
-	served.offset, served.times, served.values = c.sources[0].Offset, slices.Grow(served.times, count), slices.Grow(served.values, count)
+	served.offset, served.times, served.values = c.sources[0].Offset, emptied(served.times, count), emptied(served.values, count)
 	for i := range c.all {
 		for _, s := range c.all[i].within(c.span) {
 			served.times, served.values = append(served.times, s.at), append(served.values, s.value)

@@ -50,6 +50,14 @@ func roomFor(samples int) *room {
 
 func (r *room) leave() { r.pool.Put(r) }
 
+// emptied returns a buffer with nothing in it, and with space for n. Unlike slices.Grow, it copies nothing.
+func emptied[T any](buffer []T, n int) []T {
+	if cap(buffer) < n {
+		return make([]T, 0, n+n/16) // The next read may be a little longer.
+	}
+	return buffer[:0]
+}
+
 // samplesIn guesses how many some entries have.
 func samplesIn(entries []log.Entry) (samples int) {
 	for i := range entries {
