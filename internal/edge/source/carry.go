@@ -149,6 +149,7 @@ func (c *channel) carry(ctx context.Context) {
 		since = min(since, c.lateSigns.From)
 	}
 	c.carryFrom, c.lateSigns, c.summing = sample.Forever, sample.Span{}, c.lateSigns
+	ctx = c.forWindowsEnd(ctx, min(since, at))
 	c.unlock()
 
 	c.inherit(ctx)

@@ -86,6 +86,16 @@ func aheadOfReviews(ctx context.Context) context.Context {
 	return sched.By(ctx, sched.Past, (sample.Now() - headStart).UTC())
 }
 
+// forWindowsEnd makes some work on a switch's last seconds live, if a window has those. No record is complete until it is done,
+// and after a failure the past may have no processor for seconds. It needs the lane's lock.
+func (c *channel) forWindowsEnd(ctx context.Context, from sample.Time) context.Context {
+	tail := sample.Span{From: sample.Now() - tailWithin, To: sample.Now()}
+	if c.shape.OnChange && from >= tail.From && c.wanted.Meets(tail) {
+		return sched.As(ctx, sched.Live)
+	}
+	return ctx
+}
+
 func (r *repair) note(late *state.Late) {
 	r.lateSigns = r.lateSigns.Hull(late.Span)
 	if late.Lost {
@@ -125,6 +135,9 @@ func (s *Stages) repair(ctx context.Context, r *repair) {
 	if r.strayed.Empty() {
 		return
 	}
+	c.lock()
+	ctx = c.forWindowsEnd(ctx, r.strayed.From)
+	c.unlock()
 	missed := c.entries(ctx, r.strayed, false).OnlyElsewhere()
 	c.lock()
 	defer c.unlock()
