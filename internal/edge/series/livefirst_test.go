@@ -4,6 +4,7 @@ import (
 	"math/rand/v2"
 	"reflect"
 	"slices"
+	"sync/atomic"
 	"testing"
 
 	"github.com/windsnap/windsnap/internal/edge/dating"
@@ -166,5 +167,21 @@ func TestANewFeedConfinesABacklogFromBeforeItBegan(t *testing.T) {
 		}
 		span := given[0].Span.Hull(given[len(given)-1].Span)
 		expectSame(t, tell(oneSensor, given...), tell(oneSensor, readAny(entries, oneSensor, span, true)))
+	}
+}
+
+// It reads all that is in doubt, but no sample more often because there are more.
+func TestALookWithEvidenceDecodesEachSampleAFewTimes(t *testing.T) {
+	const most = 5
+	Decodes = new(atomic.Int64)
+	defer func() { Decodes = nil }()
+	shape := Shape{Sensors: 10, Period: second / 10}
+	for _, length := range []sample.Time{sample.Minute, 10 * sample.Minute} {
+		entries := upload(shape, length, 30*second)
+		Decodes.Store(0)
+		c := Correct(entries, []Shape{shape}, Lineages{}, sample.KindsOf(0), dating.Terms{}, t0)
+		if each := Decodes.Load() / int64(shape.Sensors) / int64(length/shape.Period); each > most || len(c.Copies) == 0 {
+			t.Errorf("each sample of %v s cost %d decodes, for %d copies", length.Seconds(), each, len(c.Copies))
+		}
 	}
 }

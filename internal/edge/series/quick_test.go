@@ -24,6 +24,7 @@ func TestMain(m *testing.M) {
 		"TestAnIdleFeedGivesNothing",
 		"TestCalmSwitchesAreSeldomLookedAt",
 		"TestCarriesKeepWhatIsUnsure",
+		"TestDatingChangesNoBacklogBesideLiveSamplesWithoutEvidence",
 		"TestEverySampleIsServedAtItsTime",
 		"TestFeedEqualsRead",
 		"TestNewsIsNeverTooNarrow",

@@ -24,6 +24,7 @@ func TestMain(m *testing.M) {
 		"TestALastValueOutlastsItsPrimary",
 		"TestALateGatewaysSignsUpholdAValueThatItReportsLater",
 		"TestALateChangeReplacesTheValueThatWasCarriedSince",
+		"TestALookAtABacklogBesideLiveSamplesDatesNothing",
 		"TestANewIDGetsAChangeThatCameUnderTheOldOne",
 		"TestANewPrimaryGoesOnWithAStepBack",
 		"TestANewPrimaryGoesOnWithAnAdminsOffset",
