@@ -180,6 +180,16 @@ func (c *Cluster) Pause(name string) error {
 	return c.withRunning(name, func(p *process) error { return freeze(p.cmd.Process, true) })
 }
 
+// pauseAndWait returns once the node has stopped. Only then does the system hang up on it if its launcher dies.
+func (c *Cluster) pauseAndWait(name string) error {
+	return c.withRunning(name, func(p *process) error {
+		if err := freeze(p.cmd.Process, true); err != nil {
+			return err
+		}
+		return awaitFrozen(p.cmd.Process.Pid)
+	})
+}
+
 // Resume wakes a frozen node.
 func (c *Cluster) Resume(name string) error {
 	return c.withRunning(name, func(p *process) error { return freeze(p.cmd.Process, false) })

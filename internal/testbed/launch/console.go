@@ -30,7 +30,7 @@ func (c *Cluster) Do(line string) error {
 		return c.Inject(e)
 	}
 	onNode := map[string]func(string) error{
-		"kill": c.Kill, "power-off": c.CutPower, "restart": c.Restart, "pause": c.Pause, "resume": c.Resume,
+		"kill": c.Kill, "power-off": c.CutPower, "restart": c.Restart, "pause": c.pauseAndWait, "resume": c.Resume,
 		"wipe": c.Wipe, "cut-off": c.CutOff, "reconnect": c.Reconnect, "end-crawl": c.EndRation,
 	}
 	verb := words[0]

@@ -40,3 +40,12 @@ func processorTime(pid int) (time.Duration, error) {
 	err := unix.ClockGettime(int32(^pid<<3|bySchedulersCount), &used)
 	return time.Duration(used.Nano()), err
 }
+
+// awaitFrozen returns when a child has stopped or ended.
+func awaitFrozen(pid int) error {
+	for {
+		if err := unix.Waitid(unix.P_PID, pid, new(unix.Siginfo), unix.WSTOPPED|unix.WEXITED|unix.WNOWAIT, nil); !errors.Is(err, unix.EINTR) {
+			return err
+		}
+	}
+}

@@ -5,6 +5,7 @@ import (
 	"runtime"
 	"testing"
 
+	"github.com/prometheus/procfs"
 	"golang.org/x/sys/unix"
 
 	"github.com/windsnap/windsnap/internal/base/must"
@@ -28,5 +29,19 @@ func TestEdgesShareCoresOnlyOnceAllAreDealt(t *testing.T) {
 	}
 	if dealt[0] != dealt[1] || runtime.NumCPU() > 1 && dealt[0] == dealt[2] {
 		t.Errorf("the first, the one after the last and the second got the cores %v", dealt)
+	}
+}
+
+func TestAFrozenProcessHasStoppedOnceItIsAwaited(t *testing.T) {
+	cmd := exec.Command("yes")
+	must.Do(cmd.Start())
+	defer func() { _, _ = cmd.Process.Kill(), cmd.Wait() }()
+	for range 20 {
+		must.Do(freeze(cmd.Process, true))
+		must.Do(awaitFrozen(cmd.Process.Pid))
+		if stat := must.Get(must.Get(procfs.NewProc(cmd.Process.Pid)).Stat()); stat.State != "T" {
+			t.Fatalf("its state is %s", stat.State)
+		}
+		must.Do(freeze(cmd.Process, false))
 	}
 }

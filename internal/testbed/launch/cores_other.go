@@ -14,3 +14,6 @@ func startOnCores(cmd *exec.Cmd, _, _ int) error { return cmd.Start() }
 func processorTime(int) (time.Duration, error) {
 	return 0, errors.New("rationing processor time needs Linux")
 }
+
+// awaitFrozen can't wait here without taking the child's status.
+func awaitFrozen(int) error { return nil }
