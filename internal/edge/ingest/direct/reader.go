@@ -50,7 +50,8 @@ type reader struct {
 	latest   []latest    // Among the messages that are no longer held.
 	heard    sample.Time // When the last message came.
 	ended    sample.Time // When the last connection to have ended was last heard.
-	liveFrom sample.Time // When messages last began to come, or went on after a pause.
+	liveFrom sample.Time // When messages last began to come, or went on after a pause that was not this edge's doing.
+	resumed  sample.Time // The same, after any pause.
 	away     sample.Span // The last time of over slack in which none was read.
 	wrote    sample.Time // When a write was last handed to the farm.
 	filled   sample.Time // When it last wrote whole messages that no edge had kept in time.
@@ -205,6 +206,9 @@ func (r *reader) take(ctx context.Context, m *held) {
 	v := r.awaitRivals(ctx, m)
 	r.noteUnread(m, &v)
 	r.noteMade(ctx, m)
+	if m.read-r.heard > patience(m.Pace) {
+		r.resumed = m.at
+	}
 	wasLive := m.read-r.heard <= patience(m.Pace) || m.isUnbroken
 	isFresh := sample.Now()-m.at <= patience(m.Pace) || m.isUnbroken && r.all.load.grace(m.at) > 0
 	r.held, r.heard = append(r.held, m), m.at
@@ -216,7 +220,7 @@ func (r *reader) take(ctx context.Context, m *held) {
 	r.noteParts(m)
 	r.standsIn = r.standsIn && wasLive && !r.writing && !v.haveWriter()
 	goesOn := r.writing && wasLive && !v.shouldStop()
-	mustWait := !r.writing && v.hasStalled && m.at-r.liveFrom < stalledPatience
+	mustWait := !r.writing && v.hasStalled && m.at-r.resumed < stalledPatience
 	mustWait = mustWait || v.isUnsure && m.at-r.liveFrom < freshFor                 // This edge may only just have woken.
 	isLeftToIt := v.isUnsure && !v.haveWriter() && r.filled > m.at-patience(m.Pace) // The others are too busy to say that they have stopped.
 	starts := isFresh && !mustWait && (isLeftToIt || v.mayStart(r.writing || m.at-m.connected >= settlesAfter))

@@ -69,8 +69,8 @@ type peer struct {
 	statuses map[ID]Status
 	asked    sample.Time // When it was asked for those.
 	isAsked  bool
-	// hasFailed says that it has been asked in vain since.
-	hasFailed bool
+	// isInReach says that it has not been asked in vain since, and is still of the farm.
+	isInReach bool
 }
 
 // New returns readers that do nothing until they are run.
@@ -154,7 +154,11 @@ func (all *Readers) forget(r *reader) {
 func (all *Readers) askPeers(ctx context.Context, table *route.Table) {
 	all.mu.Lock()
 	defer all.mu.Unlock()
-	for _, edge := range table.Edges() {
+	edges := table.Edges()
+	for edge, p := range all.peers {
+		p.isInReach = p.isInReach && slices.Contains(edges, edge)
+	}
+	for _, edge := range edges {
 		if all.peers[edge] == nil {
 			all.peers[edge] = new(peer)
 		}
@@ -169,7 +173,7 @@ func (all *Readers) askPeers(ctx context.Context, table *route.Table) {
 			all.learnGaps(statuses)
 			all.mu.Lock()
 			defer all.mu.Unlock()
-			if p.isAsked, p.hasFailed = false, err != nil; err == nil {
+			if p.isAsked, p.isInReach = false, err == nil; err == nil {
 				p.statuses, p.asked = statuses, asked
 			}
 		})

@@ -68,8 +68,8 @@ func (r *reader) rivals(now sample.Time) rivals {
 	v := rivals{isPlaced: own.isPlaced(), allSettled: true, pendingFrom: sample.Forever, unsettled: all.unsettled[r.ID]}
 	add := func(other rank, s Status, asked sample.Time) {
 		s, isOutdated := r.inTermsOf(s)
-		// An owner that has time makes up for a slow edge, whose lane it has been given.
-		s.Behind = s.Behind && other.isAbove(own) || s.Live && all.load.isBusy()
+		// An owner that has time makes up for a slow edge, whose lane it has been given. None waits for one that has gone.
+		s.Behind = asked == now && (s.Behind && other.isAbove(own) || s.Live && all.load.isBusy())
 		isPlaced := other.isPlaced()
 		if isOutdated {
 			other.imports, v.allSettled = max(other.imports, 1), v.allSettled && !isPlaced
@@ -78,7 +78,7 @@ func (r *reader) rivals(now sample.Time) rivals {
 	}
 	for edge, p := range all.peers {
 		asked := p.asked
-		if (p.statuses[r.ID].Behind || all.load.isBusy()) && !p.hasFailed && asked > all.load.woke() {
+		if (p.statuses[r.ID].Behind || all.load.isBusy()) && p.isInReach && asked > all.load.woke() {
 			asked = now // Answers are slow, and the mesh fails a call to an edge that has gone.
 		}
 		if now-asked > freshFor {
