@@ -7,6 +7,7 @@ import (
 	"encoding/binary"
 	"io"
 	"net"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -172,7 +173,7 @@ func (l *lane) deliver(ctx context.Context) {
 	l.delivering.Lock()
 	defer l.delivering.Unlock()
 	if l.delivered, _ = l.take(nil, l.delivered); len(l.delivered) > 0 {
-		l.mesh.dispatch(ctx, l.peer, bytes.Clone(l.delivered[frameHeader:]))
+		l.mesh.dispatch(ctx, l.peer, l.delivered[frameHeader:])
 	}
 }
 
@@ -230,6 +231,7 @@ func (m *Mesh) serve(ctx context.Context, listener net.Listener, bringsReplies b
 	mtls.Serve(ctx, listener, func(conn net.Conn) {
 		name, in := mtls.Peer(conn).Name, bufio.NewReaderSize(conn, 512)
 		var header [frameHeader]byte
+		var room []byte
 		for first := true; ; first = false {
 			if _, err := io.ReadFull(in, header[:]); err != nil {
 				return
@@ -238,7 +240,10 @@ func (m *Mesh) serve(ctx context.Context, listener net.Listener, bringsReplies b
 			if size > 2*maxQueue {
 				return
 			}
-			frame := make([]byte, size) // Handlers keep parts of it.
+			frame := slices.Grow(room[:0], int(size))[:size]
+			if cap(frame) <= keepBuffer {
+				room = frame
+			}
 			_, err := io.ReadFull(in, frame)
 			p := (*m.peers.Load())[name]
 			if err != nil || p == nil || !m.receive(ctx, p, frame) {
@@ -253,7 +258,8 @@ func (m *Mesh) serve(ctx context.Context, listener net.Listener, bringsReplies b
 	})
 }
 
-// dispatch reports whether the frame was well formed.
+// dispatch reports whether the frame was well formed. That stays its caller's, and each handler gets a copy of its own message.
+// Between busy edges a frame has megabytes, and a few bytes that a task keeps would else keep them all.
 func (m *Mesh) dispatch(ctx context.Context, from *peer, frame []byte) bool {
 	for len(frame) >= messageHeader {
 		kind, end := Kind(frame[0]), messageHeader+int(binary.LittleEndian.Uint32(frame[1:]))
@@ -264,7 +270,7 @@ func (m *Mesh) dispatch(ctx context.Context, from *peer, frame []byte) bool {
 		frame = frame[end:]
 		switch handle := m.handlers[kind]; {
 		case handle != nil:
-			handle(from.name, body)
+			handle(from.name, bytes.Clone(body))
 		case kind == kindStatus:
 			var status presence.Status
 			if records.Unmarshal(body, &status) != nil {
@@ -281,9 +287,10 @@ func (m *Mesh) dispatch(ctx context.Context, from *peer, frame []byte) bool {
 		case kind == kindEcho && len(body) == 16:
 			from.trips.takeEcho(body, m.uptime())
 		case kind == kindRequest && len(body) > callHeader:
-			m.work.Go(func() { m.answer(ctx, from, body) })
+			request := bytes.Clone(body)
+			m.work.Go(func() { m.answer(ctx, from, request) })
 		case kind == kindReply && len(body) >= callHeader:
-			from.reply(body)
+			from.reply(bytes.Clone(body))
 		}
 	}
 	return len(frame) == 0
