@@ -31,6 +31,8 @@ const (
 	// On an overloaded machine the peers get longer, since evicting one only adds to the load.
 	deafAtMost  = 15
 	statusEvery = 10
+	// An edge that is heard, and says for so many beats that it doesn't hear this one, is dialled again too.
+	unheardFor = 50
 )
 
 // Pace says when a message leaves. Whatever is queued before it goes with it.
@@ -140,6 +142,7 @@ type peer struct {
 	lanes      [2]*lane // Messages, and calls.
 	stop       context.CancelFunc
 	missed     atomic.Int32 // Beats since it was last heard.
+	beatsApart int          // Since it was last in reach. Only Run uses it.
 	heardAt    atomic.Int64 // The time.Duration from the mesh's start to its last frame.
 	handling   atomic.Int32 // Its frames that are being dispatched.
 	reachable  atomic.Bool
@@ -212,7 +215,9 @@ func (m *Mesh) Run(ctx context.Context, members func() map[string]string) {
 			if tell && p.name != m.self {
 				p.lanes[0].add(kindStatus, OnBeat, m.appendStatus)
 			}
-			if !p.reachable.Load() && p.missed.Load()%statusEvery == deafAfter {
+			if p.beatsApart++; p.reachable.Load() {
+				p.beatsApart = 0
+			} else if missed := p.missed.Load(); missed%statusEvery == deafAfter || missed < deafAfter && p.beatsApart%unheardFor == 0 {
 				p.reset() // TCP may back off for a long time after the path is back.
 			}
 			p.lanes[0].flush(tell)
