@@ -49,6 +49,7 @@ An edge's live heap in `site`, in MB: the log's memory 100 to 110, tapes 75 to 9
 | A test of silence reads no values, and a task with nothing else reads its source once for each advance | `BenchmarkReview` from 88–157 to 30–78 ns a sample. Means and limits gained nothing that could be measured |
 | A record is copied once as it is encoded | A reply of 256 KB from 246 to 97 µs, and half the garbage. That copy was 1.7% of all bytes allocated in `site-failure` |
 | A backlog's cells are decoded into a shared room, or one that is grown once | `BenchmarkWatchOfSteadyTraffic` from 100 to 30 ns a sample. Such cells were 3.4% of all bytes allocated in `site-failure` |
+| Old copies and births are sifted in buffers that are used again | They were 2.6 and 1.6% of all bytes allocated by three overloaded edges in `site-failure`. Not measured afterwards |
 
 ## What lost
 

@@ -144,10 +144,11 @@ func birthsOutOfTurn(all []logged) (verdicts []verdict) {
 	if !slices.ContainsFunc(all, isOfBirth) {
 		return nil
 	}
+	var said []logged
 	for rest := all; len(rest) > 0; {
 		sent := rest[:lengthOf(rest, func(l *logged) bool { return l.entry == rest[0].entry })]
 		rest = rest[len(sent):]
-		said := slices.CompactFunc(slices.DeleteFunc(slices.Clone(sent), isOfBirth), repeats)
+		said = slices.CompactFunc(slices.DeleteFunc(append(said[:0], sent...), isOfBirth), repeats)
 		for i := 0; i < len(all) && len(said) > 2; i++ {
 			if isOfBirth(all[i]) && indexOfRun(said, all[i:i+1]) >= 0 {
 				if verdicts == nil {

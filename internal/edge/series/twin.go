@@ -76,7 +76,8 @@ func WithCopiesUnheard(e *log.Entry, earlier []*log.Entry) *log.Entry {
 	defer sieves.Put(own)
 	for kind, section := range e.FieldSections {
 		own.gather(earlier, kind, e.Span)
-		readings, next := slices.Collect(Readings(log.SectionBody(section))), 0
+		own.readings = slices.AppendSeq(own.readings[:0], Readings(log.SectionBody(section)))
+		readings, next := own.readings, 0
 		for i := range readings {
 			var same []earlierSample
 			switch r := &readings[i]; {
