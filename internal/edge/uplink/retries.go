@@ -48,8 +48,15 @@ func (sh *shipped) isMiss(gap records.Gap) bool {
 }
 
 // askAgainAt is when to pull a span that is still missing. The longer it has been, the less often.
+// Long pauses end by the clock, so that a record's gaps get their news together, and make one revision.
 func askAgainAt(span sample.Span, now sample.Time) sample.Time {
-	return now + min(max((now-span.To)/20, sample.Second), 30*sample.Second)
+	pause := max((now-span.To)/20, sample.Second)
+	for _, every := range []sample.Time{30 * sample.Second, 15 * sample.Second, 5 * sample.Second} {
+		if pause >= every {
+			return (now/every + 1) * every
+		}
+	}
+	return now + pause
 }
 
 // isOnItsWay reports whether headquarters has yet to answer a piece with some of a span.

@@ -54,3 +54,16 @@ func TestAnAlertIsUpdatedByAGapThatWasOutdatedDuringItsPull(t *testing.T) {
 		t.Errorf("it reports %v", got)
 	}
 }
+
+func TestOldGapsOfOneTimeComeToBeAskedForTogether(t *testing.T) {
+	for age := 2 * sample.Minute; age < 15*sample.Minute; age += 7 * second {
+		now := lateSpan.To + age
+		early, late := askAgainAt(lateSpan, now), askAgainAt(lateSpan, now+13*second)
+		for early < late {
+			early = askAgainAt(lateSpan, early)
+		}
+		if early != late && askAgainAt(lateSpan, late) != early {
+			t.Fatalf("after %v s, two that were 13 s apart are asked at %v and %v", age.Seconds(), early, late)
+		}
+	}
+}
