@@ -146,13 +146,9 @@ func (u *Uplink) standIn(ctx context.Context) {
 		return errLed
 	})
 	_ = work.Wait() // Whatever has not gone is left to the leader.
-	if sends {
-		s.scheduler.staleFrom = sample.Forever // The briefing keeps its own.
-	}
-	rest := s.briefing(true)
 	u.mu.Lock()
 	defer u.mu.Unlock()
 	if s.awaited.count() > 0 && u.briefedAt.Before(began) {
-		u.briefed.Ends = rest.Ends
+		u.briefed.Ends = s.scheduler.uncopied(b.Ends, s.conn.Waits)
 	}
 }

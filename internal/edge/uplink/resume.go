@@ -177,6 +177,19 @@ func (s *scheduler) ends(now sample.Time, mayArrive bool, waits func([]byte) boo
 	return ends
 }
 
+// uncopied returns what is left of some ends after a deputy's copies. None of those is acknowledged, so an end moves on
+// only as far as they have left no hole. A hole behind it would wait for the Welcome.
+func (s *scheduler) uncopied(ends []End, waits func([]byte) bool) (left []End) {
+	for _, end := range ends {
+		through := s.sentThrough(end.Group, true, waits)
+		if holes := s.group(end.Group).filled.Holes(sample.Span{From: end.From, To: through}); len(holes) > 0 {
+			through = holes[0].From
+		}
+		left = append(left, End{Group: end.Group, From: through})
+	}
+	return left
+}
+
 func (s *scheduler) sentThrough(g sample.Group, mayArrive bool, waits func([]byte) bool) sample.Time {
 	sh := s.group(g)
 	through := max(s.resumed[g], endOf(sh.saved), endOf(sh.doubted), sh.doubtedThrough)

@@ -1,6 +1,7 @@
 package uplink
 
 import (
+	"slices"
 	"testing"
 
 	"github.com/windsnap/windsnap/internal/sample"
@@ -35,5 +36,25 @@ func TestADeputySendsWhatStillWaitedForTheLink(t *testing.T) {
 	}
 	if ends := d.ends(d.now, true, hasLeft); len(ends) > 0 {
 		t.Errorf("once it has left, the ends are %+v", ends)
+	}
+}
+
+func TestANewLeaderSendsWhatItsOwnCopiesHavePassedOver(t *testing.T) {
+	d, g := drive(29*second, nil, cutOf("a", 1, 0, 1), cutOf("b", 1, 200*milli, 1)), sample.Group{Turbine: 1}
+	briefed := []End{{Group: g, From: t0 + 29*second}}
+	d.resumed, d.staleFrom = map[sample.Group]sample.Time{g: briefed[0].From}, sample.Forever
+	d.now += second / 2
+	pulls := d.ask()
+	if len(pulls) != 2 {
+		t.Fatalf("it pulls %+v", pulls)
+	}
+	for _, p := range slices.Backward(pulls) {
+		if left := d.uncopied(briefed, hasLeft); !slices.Equal(left, briefed) {
+			t.Errorf("with the first end still to go, it leaves %+v", left)
+		}
+		d.pulled(p, &records.Piece{Group: g, Span: p.span}, 0, d.now)
+	}
+	if left := d.uncopied(briefed, hasLeft); left[0].From != pulls[1].span.To {
+		t.Errorf("after both, it leaves %+v", left)
 	}
 }
