@@ -32,11 +32,14 @@ func ArrivalWindows(scope *Scope, sheets []*Sheet, now sample.Time) (requests []
 		return nil
 	}
 	kinds, windows := map[int][]Kinds{}, map[int]sample.Span{}
-	for _, g := range scope.Groups() {
-		if shift := own - lags[g.Place]; max(shift, -shift) > records.OnTime {
-			kinds[g.Farm] = addKind(kinds[g.Farm], g.Place)
-			from, to := (scope.Window.From+shift)/arrivalGrain, (scope.Window.To+shift)/arrivalGrain+1
-			windows[g.Farm] = windows[g.Farm].Hull(sample.Span{From: from * arrivalGrain, To: to * arrivalGrain})
+	for i := range scope.Parts { // To list each group once would take a storm's records seconds.
+		farm := scope.Parts[i].Farm
+		for _, g := range scope.Parts[i].Groups(scope.Catalog) {
+			if shift := own - lags[Place{farm, g}]; max(shift, -shift) > records.OnTime {
+				kinds[farm] = addKind(kinds[farm], Place{farm, g})
+				from, to := (scope.Window.From+shift)/arrivalGrain, (scope.Window.To+shift)/arrivalGrain+1
+				windows[farm] = windows[farm].Hull(sample.Span{From: from * arrivalGrain, To: to * arrivalGrain})
+			}
 		}
 	}
 	for _, farm := range slices.Sorted(maps.Keys(kinds)) {
