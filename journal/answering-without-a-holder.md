@@ -52,16 +52,39 @@ Comparing took 3.9% of the edges' time in a short story with 30 turbines, and no
 
 **Samples that can't wait.** A taker logs a Sparkplug entry itself once its primary has been out of reach for 0.5 s, which is just before the drop. Its copy went to the first edge by name, so the new primary had a hole. It now goes to the standby. That gain was not measured.
 
+**A switch's repair.** A listed span of a switch is carried before its piece can go, which takes about six reads of all the logs, one after another. That was work on the past.
+In a trace it took 70 ms with a free processor, and 0.7 to 2.5 s just after a fault, on a host that withheld 44% of the cores. A pull raises the repair, but not the reads that are under way, nor a carry that began before it.
+So a switch's last 12 s are live work while a window has them, as their pulls are.
+
+## At full size
+
+Each is one checked run of `site-failure --twin` on a steady machine of 32 cores, with 680 lone pictures. Other changes landed between the builds, so none shows one change's own gain.
+
+| Seed | Cores | Build | p99 | Slowest | Over 0.8 s |
+|---|--:|---|--:|--:|--:|
+| 77111 | 14 | d396e300, before | 4.5 s | 14.3 s | 128 |
+| 77121 | 16 | d11657e6, before. The host withheld up to 11% | 8.7 s | | 166 |
+| 77121 | 16 | d903495c, with the answer, the stand-in for switches and the twins' changes | 1.23 s | 5.8 s | 47 |
+| 77131 | 14 | The same | 1.29 s | | 40 |
+| 77131 | 14 | 70ec3143, with a move listed once | 1.22 s | 3.5 s | 42 |
+
+**The goals of 0.8 and 1.5 s are missed.** In the two runs that list them, every picture over 1.5 s had a switch. None of these builds had the live repair.
+
+`slow-edge --twin` was cut down to 20 turbines, five edges and two crawls of 15 s, with 0.2 and 0.1 of a core. In one unchecked run its slowest lone picture took 2.05 s, and its slowest alert 1.0 s. The host withheld 16%.
+`dips --twin` and `peak-failure` were not run for this entry.
+
 ## What failed
 
 - The first stand-in had takers divert at every look while the primary was late. That made strays of entries that it already had.
 - **A wrong guess:** that the doubts came from the returning edge's copies. In the one run that was traced, they began when the leg's resend reached a primary that had just taken over.
-- Five short runs on real processes were meant to show times. The host withheld 15 to 47% of the cores, and the two with over 40% were behind before their first fault. They gave traces and profiles only.
+- The short runs on real processes were meant to show times. The host withheld 15 to 47% of the cores, so they gave traces and profiles only. Two that lost over 40% were behind before their first fault, and never caught up.
+- **Not built:** a primary drops a twin's copy from a returning edge, if it has those samples. That would end a doubt of 0.2 s in the simulation. But the copy's own arrival would then be on one disk.
 
 ## What stands in the way
 
 | Picture | Takes | Why |
 |---|---|---|
+| Any that ends in the half second after a fault | Up to 1.3 s at full size, for 0.65 s in the simulation | These are most of the slowest twenty, and were not traced at that size. Twenty ends share a link that is 94% busy, and the takeover's feeds and catch-ups share the processors |
 | It has a switch, and ends 0.3 to 1 s after the fault | About 0.8 s in the simulation | Its frontier waits 0.25 s, so the takeover's listing comes first |
-| It has a switch, and ends as an edge returns | Up to 2.0 s in the simulation | That edge lists its last second and its old messages as strays |
-| Its batch gateway's edge has frozen or is cut off | 0.75 to 0.9 s | The gateway leaves after 0.4 s of silence. So `peak-failure` can't reach 0.6 s |
+| It has a switch, and ends as an edge returns | Up to 2.1 s in the simulation | That edge lists its last second and its old messages as strays. A short copy of those can put the clock in doubt, and the piece is then asked for again after 1 s |
+| Its batch gateway's edge has frozen or is cut off | Up to 0.85 s, by the timers | The gateway leaves after 0.4 s of silence. So `peak-failure` can't reach 0.6 s |

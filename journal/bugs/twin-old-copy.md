@@ -11,6 +11,8 @@
 **Fix.** The primary looks for such first copies in its log (`edge/keep/oldtwins.go`). It can't tell that those are on two disks, so it logs the later copy, but as a `Last` sample, which no release hears if it is late.
 It reads only for an entry that begins before the end of what it has forgotten or was given as the standby.
 
+A first copy of the last 30 s is now [given a second disk](../answering-without-a-holder.md), and the later one is not logged.
+
 **Tests.** `TestATwinsLaggingCopiesHideNoSilence` and `TestATwinsBacklogThatComesInOrderIsLookedForInNoLog`.
 
 **Cost.** A read of the log for each entry of a leg that lags so far, and of a twin's backlog that comes after live samples.

@@ -5,6 +5,7 @@
 // data while that is whole. When a source falls behind, the frontier goes on by the clock and leaves a
 // hole, so that nothing downstream ever waits for a gateway. Whatever then lands behind the frontier is
 // reported to the ledger as late (late.go), and everything that went without it is done again.
+// A lane's move is listed once, for all that waited for it (disown.go).
 // A source that is quiet also leaves a parked frontier, for the tasks that can wait for its backlog (park.go).
 //
 //	entries --> feed --> stretches --+--> tasks, on any edge   (markers for their seals: marker.go)

@@ -61,7 +61,7 @@
 //     while the leader could not yet have had more of it acknowledged.
 //   - A lone window has ended, and one of its lane's edges has missed two beats or has just been
 //     dropped: The other edge records that end from its own log, gets it onto a second disk, and it
-//     goes as a copy. This needs the batch protocol, whose batches show that nothing is missing.
+//     goes as a copy. A field gateway that waits for its answer gets that without the late edge.
 //   - An HQ machine's answer is 0.1 s overdue, or it has saved nothing for 0.25 s too long: The
 //     leader sends copies of unacknowledged alerts and windows' ends to the other machine.
 //   - The deputy is elected, or the leader gives its machine up or is sent away by it: The spare becomes the farm's
