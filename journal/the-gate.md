@@ -44,6 +44,11 @@ Of the edges' time in a full-size catch-up, line protocol's server had 15%, MQTT
 **Why a sync kept its processor.** Go takes one from a system call only when its monitor has found it there twice. The monitor slows to one look in 10 ms when it finds nothing to take, so it never finds a sync of 2 ms twice.
 In a catch-up the log syncs without pause. The cure names two of the runtime's functions, which Go has undertaken to keep. Linux's asynchronous sync would need none, but its end would wait to be polled for, like a message.
 
+**At full size** these were measured only together with other work, once, on steady cores. In `stages`, gateways caught up in 148 s before them (`d903495c`), and in 63 s with them and with cheaper dating (`70ec3143`).
+The full-size figures of `backlog` above are from before them.
+
+**Answers.** Of 40 seeds, 36 had the same with and without these changes, and three differ between orders anyway. In the last a blackout cuts a starved farm's backlog short, at another place, and three alerts gain the mark `unverified`.
+
 ## Overload
 
 With half a core each for 70 s, three edges with 27 turbines kept their view, and most Sparkplug gateways caught up meanwhile. Line gateways went at half of real time. With their cores back, the others took 8 s, and line gateways 45.
@@ -68,3 +73,5 @@ One that allows a ping 5 s needs 300 kB/s, and an edge that is short reads only 
 | `backlog` and `starved` in 6 s | Processor time: 1.7 µs for each sample of the backlog, against the roofline's 0.5. And the generator's own 0.4 to 0.7 µs, wherever it shares the cores |
 | `after-overload` in 40 s, `long-backlog` in 60 s | A line gateway sends 500 ms for each round trip, so those need trips of 40 to 70 ms. On full edges they take 100 to 130 |
 | A gateway that sends live samples first | It needs a trip under 100 ms to send any of its backlog |
+
+Two costs lie in each round trip, and were not followed up. Moving feeds on took 9 to 12% of the edges while gateways were cut off or sent live samples first, and half of that was reading switches. And on three edges, the mesh's readers waited for turbines' locks for 7 to 12% of the time, with answers behind them.
