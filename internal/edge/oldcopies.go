@@ -3,7 +3,6 @@ package edge
 import (
 	"context"
 	"sync"
-	"time"
 
 	"github.com/windsnap/windsnap/internal/edge/log"
 	"github.com/windsnap/windsnap/internal/edge/route"
@@ -14,8 +13,6 @@ import (
 
 // A twin's later copy of a sample must show no life, or a lagging leg would hide a silence. A lane's primary sees to that by its own log.
 // That lacks the first copies from before it was the primary or the standby, so the edge that takes such a copy looks for those.
-
-const firstCopiesPatience = 500 * time.Millisecond
 
 // holders has the edges of each twin's lane, as this one last saw them.
 type holders struct {
@@ -70,8 +67,6 @@ func (s sink) withOldCopiesUnheard(ctx context.Context, table *route.Table, e *l
 	if !isMissed || e.Flags != 0 || e.Arrived-e.Span.To <= records.OnTime || table.Deaf.Meets(e.Span) {
 		return e
 	}
-	ctx, cancel := context.WithTimeout(ctx, firstCopiesPatience)
-	defer cancel()
 	var earlier []*log.Entry
 	for _, other := range s.Gather(ctx, log.Query{Turbine: e.Turbine, Kinds: e.Kinds, Span: e.Span, OnlyField: true}) {
 		if other.Flags&log.Void != 0 { // Samples are being moved, and dating must see each as it came.
