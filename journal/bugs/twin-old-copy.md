@@ -18,4 +18,4 @@ A first copy of the last 30 s is now [given a second disk](../answering-without-
 **Cost.** A read of the log for each entry of a leg that lags so far, and of a twin's backlog that comes after live samples.
 
 **A second fix,** for a new primary that was not the standby, as when an edge that has returned gets its lane back. The edge that takes a late copy from before then reads all the logs for its first copies, and marks it in the same way (`edge/oldcopies.go`). `TestATwinsCopiesHideNoSilenceAfterAHandBack` failed before.
-That costs a round trip for each such entry. A failover to the standby, and a backlog from a blackout, need none.
+That costs a round trip for each such entry, which is awaited as long as its write is. If both edges that have the first copy are out of reach, the later one still shows life. A failover to the standby, and a backlog from a blackout, need none.
