@@ -6,6 +6,7 @@ With "No wrong answer", what is left concerns only tests, cost or reach. Open on
 
 | Bug | What goes wrong | State |
 |---|---|---|
+| [old-port-drain](old-port-drain.md) | a trial that closes a port may pass on what came through it | Open |
 | [seed-72011202](seed-72011202.md) | switches that a gateway loses with its name are put down to the source or the farm | Open |
 | [held-silence](held-silence.md) | silences ring for gateways that the farm holds back | Open |
 | [outside-4](outside-4.md) | one slow OPC UA node delays the whole turbine, and raises a false silence | Open |
