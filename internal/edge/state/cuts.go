@@ -91,8 +91,12 @@ func (a *applier) reopen(late *Late) {
 			continue
 		}
 		causes := false
-		for _, want := range past.Wants {
-			again, ok := late.share(want)
+		for i := range past.Wants {
+			want := &past.Wants[i]
+			if !slices.Contains(want.Turbines, late.Turbine) { // Most of a storm's are other turbines' causes.
+				continue
+			}
+			again, ok := late.share(*want)
 			if !ok {
 				continue
 			}
