@@ -58,7 +58,7 @@ func TestALookAtABacklogBesideLiveSamplesDatesNothing(t *testing.T) {
 				}
 				if s == 2*length {
 					work.take()
-					f.Commit(t.Context(), state.Command{Report: &state.Report{Edge: "a", Undated: []state.Undated{
+					f.Apply(state.Command{Report: &state.Report{Edge: "a", Undated: []state.Undated{
 						{Group: nacelle, Hole: f.span(10, length+10), Until: f.at(s + 60), Settled: f.at(length + 10), Reached: f.at(10), Arrived: f.at(s)},
 					}}})
 					f.machines["a"].Stop()
