@@ -27,10 +27,11 @@ This lists what an edge does because input is late, resent or in doubt. Paths ar
 | A resend that values can't prove: of steady sensors, rounded times or a turbine with an offset | Feeds and watches get it whole. A sensor keeps about 1,024 copies, and an outline 1,024 pieces | None |
 | A backlog, in a feed | Decoded once, and unpacked 256 kB at a time | `TestAFeedKeepsLittleOfABacklogButHearsAllOfIt`, `TestAFeedThatWaitsKeepsLittleOfABacklogBehindIt` |
 | Another gateway's signs of life | No late input unless they change a value | `TestGatewaysAtDifferentPacesBringNoLateInput` |
-| Finding what a late entry has changed | 64 entries and 20 ms for each report, and the one that passes that. That one reads all copies around it, and a switch's notices since its last carry | None. It took 7% in `long-backlog` |
+| Finding what a backlog's periodic samples have changed | Nothing beyond its own chain, also if the lane has moved (`series/passing.go`) | `TestANewFeedConfinesABacklogFromBeforeItBegan` |
+| The same for switches, and any other late entry | 64 entries and 20 ms for each report, and the one that passes that. That one reads all copies around it, and a switch's notices since its last carry | None. It took 1% in `stages` |
 | Reports of late spans | One a second in the middle of a backlog | `TestTheMiddleOfABacklogIsReportedOnceASecond` |
 | A backlog's notices to each report-on-change kind | Two for each second of a message | **`TestABacklogsMessageLeavesAFewNoticesHoweverManySensorsItHas`** |
-| Carries | Each reads the notices since the last, so a busy edge makes fewer and larger ones | None |
+| Carries | **Each reads the signs of life from its late span up to the present.** A busy edge makes fewer and larger ones | None. They took 1% in `stages`, and 4% in `backlog` |
 | Health's count of sensors | What is new since the last count (`source/valued.go`) | **`TestACountOfSensorsCostsWhatIsNewInABacklog`** |
 
 ## Doubts
@@ -38,9 +39,11 @@ This lists what an edge does because input is late, resent or in doubt. Paths ar
 | Work | Bound | Test |
 |---|---|---|
 | Dating the outline of a backlog that comes in order | Under two pieces a message (`dating/drift.go`) | **`TestABacklogCostsItsWatchUnderTwoPiecesAMessage`** |
-| The same, if it comes beside live samples, or has gone back | Each sensor's, twice a second, under its lane's lock. About 25 pieces for each run of stamps, and 1,024 at most | None. It took 6% in `long-backlog` |
+| The same, if it comes beside live samples | The same | **`TestABacklogBesideLiveSamplesCostsItsWatchUnderTwoPiecesAMessage`** |
+| The same, if it has gone back | Each sensor's, twice a second, under its lane's lock. About 25 pieces for each run of stamps, and 1,024 at most | None |
 | A look that finds no evidence | The headers of its doubt, and the samples since the last look's, about a million at a time (`source/search.go`) | **`TestLooksAtAnOldBacklogReadEachSampleAboutOnce`** |
-| A look with evidence, or at a turbine that has had an offset | **All that came in 12 minutes, for each look.** Such looks share the scheduler's room, and one that is larger goes alone | `TestALookUnpacksALargeBacklogInParts`, for memory only |
+| The same, beside live samples | The samples from the backlog's newest on, for each look. Their order is no evidence (`dating/overtaken.go`) | **`TestALookAtABacklogBesideLiveSamplesDatesNothing`** |
+| A look with evidence, or at a turbine that has had an offset | **All that came in 12 minutes, for each look.** Such looks share the scheduler's room, and one that is larger goes alone | `TestALookUnpacksALargeBacklogInParts`, **`TestALookWithEvidenceDecodesEachSampleAFewTimes`** |
 | A pull into a time to which doubted samples may move | **All of the group that came during the doubt, for each pull** (`source/wentback.go`). Only if its stamps have gone back | None |
 
 ## Judging and recording again
@@ -48,6 +51,7 @@ This lists what an edge does because input is late, resent or in doubt. Paths ar
 | Work | Bound | Test |
 |---|---|---|
 | Reviews | One for a span that is listed again while it waits. Each reads its task's warm-up | `TestASpanThatIsListedAgainWhileItsReviewWaitsIsJudgedOnce`, `TestASlowBacklogSharesFewReviewsOnABusyEdge`, `TestATaskThatRestsJudgesABacklogOnce` |
+| Reviews for input that was out of reach | One in each view, and then after pauses that double. None for arrivals alone, while an edge is dead (`flow/blind.go`) | `TestATaskLooksForArrivalsAgainOnlyWhenEveryEdgeIsInReach` |
 | What reads hold at once | 64 MiB for each processor and class, or one larger read (`sched/room.go`) | `TestReadsWaitForRoomInTheOrderOfTheirNeed` |
 | Any read of a span that was resent | **It decodes each copy,** once, and holds only the first | **`TestAReadOfABacklogDecodesItOnceAndAllocatesLittle`** |
 | Another edge's read whose asker has gone | Dropped if it has had no turn in 10 s | None |

@@ -55,8 +55,6 @@ type reader struct {
 	// goesOn says that it gets the pushes that are ahead, in place of parked ones. It has had those up to aheadThrough.
 	goesOn       bool
 	aheadThrough sample.Time
-	// isHushed says that its last push went on without any samples.
-	isHushed bool
 
 	// While it rests, calm holds for seen, which covers all that its guard has had.
 	guard *guard
@@ -156,7 +154,6 @@ func (r *reader) take(stretch *series.Stretch) {
 	} else {
 		r.unread[len(r.unread)-1] = stretch
 	}
-	r.isHushed = len(stretch.Runs) == 0 && len(stretch.Holes) > 0
 	if r.goesOn {
 		r.aheadThrough = stretch.Span.To
 	}

@@ -29,8 +29,6 @@ type urgency struct {
 	isGlimpsed atomic.Bool
 	// Until ruleAlertedUntil it has half of that head start, since its rule has lately alerted on some turbine.
 	ruleAlertedUntil sample.Time
-	// wasHushed is isHushed, as of the last nudge.
-	wasHushed bool
 	// hurry gives its head start to a catch-up's step that has none, and hurryReview to a review's. They are nil at other times.
 	hurry, hurryReview func()
 }
@@ -78,29 +76,11 @@ func (t *task) reviewDue(v *review, goal sample.Time) context.Context {
 // catchUpDue is due for the front. One that is suspect is live work, since a live alert may wait for it, unless it has much to read.
 func (t *task) catchUpDue(front *run, asked sample.Time) context.Context {
 	goal := min(sample.Now(), t.until)
-	left := t.toRead(front, goal)
-	if t.isHushed() {
-		left = 0
-	}
-	ctx := t.due(asked, left)
+	ctx := t.due(asked, t.toRead(front, goal))
 	if t.isSuspect() && t.rate*(goal-front.done).Seconds() <= 4*stepSamples {
 		return sched.By(ctx, sched.Live, time.Unix(0, int64(asked)))
 	}
 	return ctx
-}
-
-// isHushed reports whether a task tests silence, and none of its periodic inputs brings anything. It is then about to alert, though it has most to read.
-func (t *task) isHushed() (is bool) {
-	for i := 0; t.testsSilence && t.isReading && i < len(t.channels); i++ {
-		if r := t.channels[i].reader; !t.isDerived(r.group) && !t.catalog.Kinds[r.group.Kind].OnChange {
-			r.channel.mu.Lock()
-			is = r.isHushed
-			if r.channel.mu.Unlock(); !is {
-				break
-			}
-		}
-	}
-	return is
 }
 
 func (t *task) isSuspect() bool {
@@ -180,9 +160,7 @@ func (t *task) nudge() {
 	if t.nudgeReview(); t.hurry == nil {
 		return
 	}
-	was := t.wasHushed
-	t.wasHushed = t.isHushed()
-	if t.suspectsPushes(); t.isSuspect() || t.wasHushed && !was {
+	if t.suspectsPushes(); t.isSuspect() {
 		t.hurry()
 		t.hurry = nil
 	}

@@ -8,7 +8,6 @@ import (
 
 	"github.com/windsnap/windsnap/internal/edge/edgetest"
 	"github.com/windsnap/windsnap/internal/edge/mesh"
-	"github.com/windsnap/windsnap/internal/edge/sched"
 	"github.com/windsnap/windsnap/internal/edge/state"
 	"github.com/windsnap/windsnap/internal/sample"
 )
@@ -99,27 +98,6 @@ func TestACatchUpThatIsWaitingGoesFirstOnceItsSamplesLeaveTheLimits(t *testing.T
 		f.runUntil(104)
 		if alerts := f.alerts(); len(alerts) != 2 {
 			f.t.Errorf("there are %d alerts, want 2", len(alerts))
-		}
-	})
-}
-
-// A rule of silence on all sensors has far more to read than any other, and would come last.
-func TestACatchUpWhoseSourceIsSilentIsDueAtOnce(t *testing.T) {
-	story(t, "read nacelle temp | alert if silent for 30s", func(f *farm) {
-		f.runUntil(70)
-		f.cutOff(2, 70, 1000)
-		f.stop()
-		f.inject(faults{noFetches: true})
-		f.runUntil(80)
-		f.start()
-		f.runUntil(81)
-		for slot, task := range f.runner.placed.Load().tasks {
-			task.mu.Lock()
-			due := sched.NeedOf(task.catchUpDue(task.front, sample.Now())).Due
-			task.mu.Unlock()
-			if isSilent := slot.Turbine == 2; due.After(time.Now()) == isSilent {
-				t.Errorf("turbine %d's is due in %v", slot.Turbine, time.Until(due))
-			}
 		}
 	})
 }
