@@ -1,6 +1,7 @@
 package direct
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"sync/atomic"
@@ -9,6 +10,7 @@ import (
 	"time"
 
 	"github.com/windsnap/windsnap/internal/base/chans"
+	"github.com/windsnap/windsnap/internal/catalog"
 	"github.com/windsnap/windsnap/internal/edge/series"
 	"github.com/windsnap/windsnap/internal/sample"
 )
@@ -38,7 +40,7 @@ func (e *crowdedEdge) await(ctx context.Context, of sample.Time) bool {
 	return chans.Sleep(ctx, time.Duration(late)) && ctx.Err() == nil
 }
 
-func newCrowdedFarm(t *testing.T, mostHeld int64) *crowdedFarm {
+func newCrowdedFarm(t *testing.T, mostHeld int64, prepare ...func(*crowdedEdge)) *crowdedFarm {
 	f := &crowdedFarm{newBusyFarm(t, "load,,100,10,no,i=1{n}"), map[string]*crowdedEdge{"a": {}, "b": {}}}
 	for name, e := range f.edges {
 		e.readers, e.meter = f.newReaders(name, e.await)
@@ -54,6 +56,9 @@ func newCrowdedFarm(t *testing.T, mostHeld int64) *crowdedFarm {
 		}
 	}
 	for _, e := range f.edges {
+		for _, change := range prepare {
+			change(e)
+		}
 		f.run(e.readers)
 	}
 	time.Sleep(10 * time.Second)
@@ -102,6 +107,39 @@ func TestAWriterThatIsShortOfTimeIsNotCopiedAndComparesNothing(t *testing.T) {
 			})
 		}
 	}
+}
+
+// neverWhole is a line whose backlog has no end.
+type neverWhole struct {
+	Line
+	from sample.Time
+}
+
+func (l *neverWhole) Deliver(m Message) {
+	l.from = cmp.Or(l.from, m.Span.From)
+	m.Span.From, m.IsPart, m.Confirms = l.from, true, false
+	l.Line.Deliver(m)
+}
+
+func TestAWriterThatHasBeenBehindSinceItConnectedIsNotCopied(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		f := newCrowdedFarm(t, heldPerCore, func(e *crowdedEdge) {
+			e.waits.Store(int64(2 * step))
+			serve := e.readers.Protocols[catalog.OPCUA]
+			e.readers.Protocols[catalog.OPCUA] = func(ctx context.Context, d *Device, line Line) error { return serve(ctx, d, &neverWhole{Line: line}) }
+		})
+		owner := f.edges["a"]
+		owner.behind.Store(int64(5 * sample.Second))
+		if read, _, repeated := f.edges["b"].over(sleepFor(20 * sample.Second)); read+repeated > 0 {
+			t.Errorf("the standby read %d bytes, and wrote %d", read, repeated)
+		}
+		owner.isGone.Store(true)
+		owner.behind.Store(int64(sample.Hour))
+		time.Sleep(2 * time.Second)
+		f.edges["b"].waits.Store(0)
+		time.Sleep(2 * time.Second)
+		f.checkSamples()
+	})
 }
 
 func TestTheStandbyMakesUpForAWriterThatDiesWhileItIsBehind(t *testing.T) {

@@ -196,11 +196,15 @@ func (v *rivals) haveInHand(m *held) bool {
 	return slices.ContainsFunc(v.atWork, func(s Status) bool { return s.Read.Covers(m.reach()) && m.needsNoMore(&s) })
 }
 
-// willKeep reports whether one that is behind has yet to get to a message's time, and has missed nothing on its way there.
+// willKeep reports whether one that is behind has yet to keep a message's end, and is not known to have missed that.
+// The message stays held, so anything that only it has is written afterwards.
 func (v *rivals) willKeep(m *held) bool {
 	return slices.ContainsFunc(v.behind, func(s Status) bool {
-		n := len(s.Read)
-		return n > 0 && s.Read[n-1].From <= m.Span.From && s.Read[n-1].To >= s.Through && s.Secured < m.reach().To && m.needsNoMore(&s)
+		unbroken := s.Through
+		if n := len(s.Read); n > 0 && s.Read[n-1].To >= s.Through {
+			unbroken = s.Read[n-1].From
+		}
+		return max(unbroken, s.Secured) < m.reach().To && m.needsNoMore(&s)
 	})
 }
 
