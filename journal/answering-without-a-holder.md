@@ -48,13 +48,13 @@ All rows have the uplink's single crossing for a late span. Before that, the swi
 Recalling first copies changes nothing there, since that story's legs resend little. Its gain on real processes was not measured by itself.
 
 **Twins' cost.** An entry's span met its neighbours', by the room for a nudge or by jitter. So on `site`'s wiring no second copy took the quick comparison, and each was decoded and sorted.
-Comparing took 3.9% of the edges' time in a short story with 30 turbines, and now 0.7% with 24.
+Comparing took 3.9% of the edges' time between two faults of a short story, and afterwards 0.7% before the first fault of a smaller one. On a farm that is behind, whose legs cut their messages otherwise, it still takes 3.5%.
 
 **Samples that can't wait.** A taker logs a Sparkplug entry itself once its primary has been out of reach for 0.5 s, which is just before the drop. Its copy went to the first edge by name, so the new primary had a hole. It now goes to the standby. That gain was not measured.
 
 **A switch's repair.** A listed span of a switch is carried before its piece can go, which takes about six reads of all the logs, one after another. That was work on the past.
 In a trace it took 70 ms with a free processor, and 0.7 to 2.5 s just after a fault, on a host that withheld 44% of the cores. A pull raises the repair, but not the reads that are under way, nor a carry that began before it.
-So a switch's last 12 s are live work while a window has them, as their pulls are.
+So a switch's last 12 s are live work while a window has them, as their pulls are. The one run that was to show the gain was starved, so only a test does.
 
 ## At full size
 
