@@ -32,6 +32,9 @@ Nearly all violations are of records and alerts that were unfinished. These were
 - Two records list samples as missing that are there, and one stream's numbers skip.
 - 2,589 partial records don't say that some numbers are windsnap's. The check may have held them against samples that came later.
 
+A later small run, which was starved and did not end either, had five records of the first sort. Each was partial, and its gap was open. Its samples were acknowledged 14 to 20 s after it was saved, and the run ended 4 to 10 s after that. So those were late revisions.
+The other three sorts did not show again, and stay untraced. That run found [shown-again](bugs/shown-again.md). Two small runs that ended had only lateness. Five of 15 turbines ended too, but none of their checks had the time to.
+
 **`after-overload`.** With half a core each, the edges completed no picture in four minutes. All three were dropped at some time, and one had 17,430 goroutines by the story's end. The recovery was not measured.
 
 ## The small sizes

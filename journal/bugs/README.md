@@ -8,6 +8,7 @@ With "No wrong answer", what is left concerns only tests, cost or reach. Open on
 |---|---|---|
 | [old-port-drain](old-port-drain.md) | a trial that closes a port may pass on what came through it | Open |
 | [seed-72011202](seed-72011202.md) | switches that a gateway loses with its name are put down to the source or the farm | Open |
+| [shown-again](shown-again.md) | an edge that returns alone from a power cut shows committed alerts as new | Open |
 | [held-silence](held-silence.md) | silences ring for gateways that the farm holds back | Open |
 | [outside-4](outside-4.md) | one slow OPC UA node delays the whole turbine, and raises a false silence | Open |
 | [sec-1](sec-1.md) | a credential that is used at a farm works at headquarters | Open |
@@ -1098,6 +1099,7 @@ With "No wrong answer", what is left concerns only tests, cost or reach. Open on
 | [outside-3](outside-3.md) | a Modbus device that needs a pause between requests gives only its first block | Mended |
 | [outside-5](outside-5.md) | after a site's power cut, its broker said `online` and `ok` for good | Mended |
 | [outside-7](outside-7.md) | unzip garbled the names of a case's files | Mended |
+| [overtaken-flush](overtaken-flush.md) | a step far back within one flush passes for a backlog | Mended |
 | [outside-9](outside-9.md) | an empty file took away all of a farm's settings | Mended |
 | [plug-22](plug-22.md) | behind a busy bridge, a live retained message is dropped | Mended |
 | [plug-24](plug-24.md) | declaring a twin makes the farm forget a Sparkplug node's birth | Mended |

@@ -10,12 +10,16 @@
 4. The rule of silence, as in [brink-2](brink-2.md). It fetched nine tenths of all the bytes.
 5. A source that slips ever further behind is never quiet, so its frontier was not parked. Each of its messages was late input, and had every rule read its warm-up again. That showed when a run's gateways were starved.
 
-**Fix.** A run keeps the leg that it is on, and the oldest of the others make room. With no room, a leg has only what was asked. A chain passes over late copies of its own samples (`edge/series/repeated.go`). A read of batches joins each sensor's runs (`sample/weave.go`). A frontier is parked for a source that is behind, too.
+**Fix.** A run keeps the leg that it is on, and the oldest of the others make room. With no room, a leg has only what was asked. A read passes over late copies of its own samples (`edge/series/columns.go`). A read of batches joins each sensor's runs (`sample/weave.go`). A frontier is parked for a source that is behind, too.
 
 A test of the second found that late samples just before a chain stayed `unverified`, though the chain proved them. They are now read with the time that follows.
 
 **Tests.** `TestALongReadFetchesEachSampleOnceThoughNoLegCanBeKept`, `TestASourceThatSlipsEverFurtherBehindHasNoTaskReviewedThatCanWait`, `TestAReadUnpacksNoResends`, `TestAChainWithResendsGivesWhatAGroupWould` and `TestALongReadOfBatchesHasOneRunForEachSensorThatHasItsOwnTimes`.
 
-**Mended only in part.** With nine turbines, three edges on three shared cores, and one run each, the work above a calm farm's fell from 103 to 86 processor seconds after 60 s. After 210 s it was 210, and 263 without the first, second and fifth fix. It has not been run at full size.
+**Mended only in part.** With nine turbines, three edges on three shared cores, and one run each, the work above a calm farm's fell from 103 to 86 processor seconds after 60 s. After 210 s it was 210, and 263 without the first, second and fifth fix.
 
-**Left.** Each new owner of a task reads the outage again, and each edge that returns makes new owners. After a restart every read also has the other edges load their copies, only to find them the same. A review reads its rule's whole warm-up, however short the late span.
+**Later causes.** A gateway that sends live samples first got [slow answers](live-first.md). Its backlog was [read the long way](../flat-reads.md), and [dated in full](../backlogs-beside-live.md). While an edge stayed dead, each test of silence was reviewed again and again.
+
+At full size on 18 cores, gateways had never caught up. With those mended they did so in 63 s, and the last held alert came after 167 s. That is one run, and its goal is 15 s.
+
+**Left.** Each new owner of a task reads the outage again, and each edge that returns makes new owners. A review reads its rule's whole warm-up, however short the late span. [What stands in the way](../backlogs-beside-live.md#what-stands-in-the-way) has the counts.
