@@ -58,6 +58,7 @@ After that blackout, the changes since the columns together took reviews from 1,
 |---|---|---|
 | `backlog` in 6 s | 18 s at full size | Line gateways took 16 to 20 s to hand theirs over ([the-gate](the-gate.md)) |
 | `blackout` in 2 s | With 27 turbines, a median of 3.0 s and at most 9.5 s, with a third of the time withheld | In an earlier trace, the election took 0.8 s, placing 0.35 s, and feeds about 1 s. Every task then catches up at once |
+| `stages` | At full size, the last held alert came 167 s after the return, and 100 s after the gateways had caught up | Not traced. Fetches then took 14% of the edges' time. With six turbines on two crowded cores, reviews waited a minute for their turns |
 | [count-3](bugs/count-3.md) | 54 s | Old spans are listed again for 40 s, so a task makes about ten reviews. Each reads 150 s, mostly warm-up |
 
 A review still reads its rule's whole warm-up, however short the late span. To keep a task's state at earlier times would end that, at a cost in memory on the calm path. It was not tried.
