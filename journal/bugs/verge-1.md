@@ -21,9 +21,9 @@ Only a takeover or a first value looks at changes up to the present. What is wri
 | Before | 0 of 14 | 13 of 58 | 1.7 | 1,550 MiB |
 | After | 14 of 14 | 0 of 58 | 0.5 | 473 MiB |
 
-**It is only partly mended.** With 15 turbines and the rule of silence on those two cores, 9 of 43 alerts had not been raised 75 s after one edge's restart, at 1.2 GB.
+**That only partly mended it.** With 15 turbines and the rule of silence on those two cores, 9 of 43 alerts had not been raised 75 s after one edge's restart, at 1.2 GB.
 Four runs with 60 turbines all failed, at 4.9 to 6.1 GB, but other work took 30 to 60% of their cores throughout. Comparing was 12 to 14% of an edge's time in them, where it had been 41 to 46%.
-Feeds that take two edges' copies of one time, and checks of clocks, then cost more. A standby that is overloaded itself still copies what a late writer has yet to write, which is the next thing to try.
+Feeds that take two edges' copies of one time, and checks of clocks, then cost more. A standby that is overloaded itself still copies what a late writer has yet to write.
 
 The finder's script then took turns on 23f15de6 and c55e739b, on a 32-core AMD EPYC virtual machine with 8 cores to a farm. Only in the last of three pairs did the host withhold no time. That pair, up to 75 s after the edge's return:
 
@@ -33,6 +33,11 @@ The finder's script then took turns on 23f15de6 and c55e739b, on a 32-core AMD E
 | 45 | 26 of 43 | 0 of 43 | 6,534 | 1,106 |
 | 60 | 22 of 37 | 21 of 43 | 7,869 | 4,865 |
 
-In the other two pairs the fixed program failed at 45 and 60 turbines, and once at 30. So the cliff has moved, and is still there.
+In the other two pairs the fixed program failed at 45 and 60 turbines, and once at 30. So the cliff had only moved.
+
+**The second fix.** Nobody copies for a writer that is only short of time, and that goes on in order. What an edge holds has a budget in bytes.
+The finder's case now passes, and with 90 turbines every alert is raised. [late-readers](../late-readers.md) has the design and the figures, and `direct/load_test.go` the tests.
+
+**Its cost.** On a busy edge, a standby waits longer for a connection that has stalled: by eight times the edge's own wait for a processor.
 
 **What is left.** A report-on-change kind is read back to its last carry at each comparison. That doesn't grow with lateness, but a farm whose fast sensors all report on change gains less.
