@@ -15,6 +15,7 @@ One file for each design decision: the problem, what was tried, the figures, and
 | [declared-order](declared-order.md) | How is a step back dated at once, if a site declares its gateway's order? |
 | [sensors-of-the-farm](sensors-of-the-farm.md) | How does a turbine's rule go by a met mast or a substation? |
 | [reading-turbines](reading-turbines.md) | How do edges read OPC UA and Modbus, and fail over with no loss? |
+| [late-readers](late-readers.md) | How do edges that read turbines catch up, and what holds the memory of a farm that is short of a machine? |
 | [two-hundred-farms](two-hundred-farms.md) | What gives way first at 200 farms and 22 M alerts? |
 | [losing-the-site](losing-the-site.md) | How does a fleet go on when every machine of headquarters is gone? |
 | [listening](listening.md) | How does a farm know when it could have heard a gateway, and whether it is well? |

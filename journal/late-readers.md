@@ -1,6 +1,6 @@
 # Readers that are late, and a farm that is short of a machine
 
-All runs were on a 32-core AMD EPYC virtual machine whose host withheld 12 to 55% of the processors' time. Each figure is of one run, and says how much was withheld.
+All runs were on a 32-core AMD EPYC virtual machine whose host withheld 10 to 51% of the processors' time. Each figure is of one run, and says how much was withheld.
 So they show whether a farm comes back, and where its time and memory go. They are no timings.
 
 ## The problem
@@ -38,26 +38,31 @@ So copying, which makes edges busy, stops when they are. An owner that has time 
 
 Held readings have 256 MiB for each core. Beyond that, a connection waits if it has over its share. A single budget could deadlock: each edge's standbys would fill it, waiting for the other's writers.
 
+**A wrong guess.** At first a standby waited only if the writer had read some span whole, back to before the message. One that has been behind since it connected has only parts of a backlog, so it was copied all the same.
+The first suspect was the host's freezing the process, but counters showed no freeze. A standby now waits unless the writer is known to have missed the message's end.
+
 ## What it gains
 
 `known/cases/found/readers_feed_on_themselves.py`, with three edges of two cores. "Before" is d396e300.
 
 | Turbines, cores in all, fault | Build | Withheld | Not raised | Last alerts on time | An edge's peak, MiB |
 |---|---|--:|--:|--:|--:|
-| 15, 2, one edge restarts | Before | About 35% | 40 of 43 | 0 of 14 | 1,921 |
-| | The readers' change alone | About 10% | 0 of 43 | 14 of 14 | 472 |
+| 15, 2, one edge restarts | Before | 34% | 40 of 43 | 0 of 14 | 1,921 |
+| | The readers' change alone | 15% | 0 of 43 | 14 of 14 | 472 |
 | 60, 8, the same | Before | 30% | 16 of 43 | 6 of 14 | 4,867 |
 | | The readers' change alone | 17% | 0 of 43 | 14 of 14 | 1,871 |
-FINAL60
-| 90, 8, the same | With the cheaper look for spares | About 35% | 0 of 61 | 9 of 14 | About 3,000 |
-| 15, 2, a tenth of a core each for 40 s | The same | About 10% | 0 of 63 | 14 of 14 | 522 |
-| 30, 8, two edges away for 40 s | The same | About 15% | 0 of 56 | 14 of 14 | About 1,800 |
-| 30, 8, two away for 60 s | The same | 55% | 29 of 66 | 0 of 14 | About 2,200 |
+| | b149a194 | 31% | 0 of 43 | 14 of 14 | 2,533 |
+| | b149a194 | 51% | 16 of 43 | 0 of 14 | 2,802 |
+| | a1227a5d, which lacks the rule for parts | 48% | 41 of 43 | 0 of 14 | 3,450 |
+| 90, 8, the same | With the cheaper look for spares | 31% | 0 of 61 | 9 of 14 | 2,991 |
+| 15, 2, a tenth of a core each for 40 s | The same | 10% | 0 of 63 | 14 of 14 | 522 |
+| 30, 8, two edges away for 40 s | The same | 16% | 0 of 56 | 14 of 14 | 1,883 |
+| 30, 8, two away for 60 s | The same | 45% | 29 of 66 | 0 of 14 | 2,195 |
 
-The host took less in the later run of each pair, so counts are the better evidence. In virtual time, a standby wrote 2.3 bytes for each new one of a writer that was 3 s late. It now reads and writes none, at 3 s and at 30.
-On real processes, in the seventh row, no sample was filled or copied from 10 s after the return, though the edges' cores were full.
+With 45% or more withheld, the edges had less than the farm needs, and in the runs with 60 turbines were behind before the fault. The host's share varies, so counts are the better evidence. In virtual time, a standby wrote 2.3 bytes for each new one of a writer that was 3 s late. It now reads and writes none, at 3 s and at 30.
+On real processes, with two edges away for 40 s, no sample was filled or copied from 10 s after the return, though the edges' cores were full.
 
-The budget was reached only in the last row. The cheaper look for spares and the quicker comparison were not run by themselves: they were 12% of a collapsed edge, and 15% of one that is alone.
+The budget was seen to be reached only with 45% or more withheld. The cheaper look for spares and the quicker comparison were not run by themselves: they were 12% of a collapsed edge, and 15% of one that is alone.
 The last row showed [verge-4](bugs/verge-4.md), and was not run again. `peak-failure --small --turbines 14 --read opcua`, overloaded on two cores, had 23 M samples compared: six alerts were late, by up to 9 s, and nothing else was wrong.
 
 ## What is left
@@ -65,7 +70,8 @@ The last row showed [verge-4](bugs/verge-4.md), and was not run again. `peak-fai
 - **The rule of silence on all sensors** was two minutes behind at the end of the runs with 90 turbines, and with two edges away. Its reads were 44% of the edges' time.
   Samples that came late, or around a change of session, are not read as a chain. That work only takes spare processors, and other rules were on time.
 - **An edge that is alone** compares each message again after 8 s, since no write finds a second disk. That was 36% of its time before the quicker comparison.
-- **Ten provisional silences** rang in the starved run, and were withdrawn: see [held-silence](bugs/held-silence.md).
+- **A farm that stays short of time** falls further behind. Comparing was then 12% of its time, and checks of clocks 8%.
+- **Ten provisional silences** rang in the run with a tenth of a core, and were withdrawn. With 51% withheld there were 118, and 6 confirmed ones that were not traced: see [held-silence](bugs/held-silence.md).
 - **Modbus:** [verge-3](bugs/verge-3.md).
 
 ## The survivors of `last-two`

@@ -40,7 +40,7 @@ With "No wrong answer", what is left concerns only tests, cost or reach. Open on
 | [sec-4](sec-4.md) | mail with no password went to any server, with any certificate or none | Mended in part |
 | [stage-1](stage-1.md) | work on the past costs many times what it should | Mended in part |
 | [stalled-build](stalled-build.md) | an upgraded edge that judged nothing kept its turbines for five minutes | Mended in part |
-| [verge-1](verge-1.md) | on a farm that reads OPC UA, one edge's restart starts a collapse that doesn't mend | Mended in part |
+| [verge-3](verge-3.md) | a farm that polls Modbus at 100 Hz stays overloaded once it has missed polls | Open |
 | [wallclock-1](wallclock-1.md) | once the edges' clocks are put right, the Go client's turbines raise nothing | Mended in part |
 | [wallclock-2](wallclock-2.md) | an edge's clock is set back, and its gateways' alerts are withdrawn | Mended in part |
 | [wallclock-6](wallclock-6.md) | one edge's fast clock makes its twin gateways silent | Mended in part |
@@ -90,6 +90,11 @@ With "No wrong answer", what is left concerns only tests, cost or reach. Open on
 | [seed-78000289](seed-78000289.md) | a Sparkplug node's alert is a few seconds late after its gateways were starved | Open |
 | [seed-87000011](seed-87000011.md) | an alert is late after a field clock steps back | Mended in part |
 | [twin-cost](twin-cost.md) | gateways that send everything to two edges overload the farm | Mended |
+| [verge-1](verge-1.md) | on a farm that reads OPC UA, one edge's restart starts a collapse that doesn't mend | Mended |
+| [verge-4](verge-4.md) | the edge that carried a farm alone is left out when the others return | Mended |
+| [verge-5](verge-5.md) | a few bytes of a message keep megabytes of an overloaded edge's memory | Mended |
+| [verge-6](verge-6.md) | two edges stay apart while only one of their connections is stuck | Mended |
+| [verge-7](verge-7.md) | a part of an OPC UA backlog passes for all of its span | Mended |
 | [seed-201256](seed-201256.md) | a silence names missing input for good, after an edge is retired | Mended |
 | [seed-210168](seed-210168.md) | an alert waits for a rest whose cause has passed | Mended |
 | [undeclared](undeclared.md) | what a gateway's record leaves undeclared was a guess, with a mark | Mended, but for a limit of upgrades |

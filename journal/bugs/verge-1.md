@@ -36,7 +36,7 @@ The finder's script then took turns on 23f15de6 and c55e739b, on a 32-core AMD E
 In the other two pairs the fixed program failed at 45 and 60 turbines, and once at 30. So the cliff had only moved.
 
 **The second fix.** Nobody copies for a writer that is only short of time, and that goes on in order. What an edge holds has a budget in bytes.
-The finder's case now passes, and with 90 turbines every alert is raised. [late-readers](../late-readers.md) has the design and the figures, and `direct/load_test.go` the tests.
+The finder's case now passes with 31% of the cores' time withheld, and with 90 turbines every alert is raised. With half withheld, the farm is behind before any fault. [late-readers](../late-readers.md) has the design and the figures, and `direct/load_test.go` the tests.
 
 **Its cost.** On a busy edge, a standby waits longer for a connection that has stalled: by eight times the edge's own wait for a processor.
 
