@@ -6,6 +6,7 @@ With "No wrong answer", what is left concerns only tests, cost or reach. Open on
 
 | Bug | What goes wrong | State |
 |---|---|---|
+| [slow-hq-failover](slow-hq-failover.md) | pictures took 8 s when one of headquarters' machines failed | Open |
 | [old-port-drain](old-port-drain.md) | a trial that closes a port may pass on what came through it | Open |
 | [seed-72011202](seed-72011202.md) | switches that a gateway loses with its name are put down to the source or the farm | Open |
 | [shown-again](shown-again.md) | an edge that returns alone from a power cut shows committed alerts as new | Open |
@@ -1152,3 +1153,5 @@ With "No wrong answer", what is left concerns only tests, cost or reach. Open on
 | [prober-race](prober-race.md) | Modbus's prober read a block's state as the poller wrote it | Mended |
 | [outdated-chain](outdated-chain.md) | after an import, a rewired sensor could have its old node's values | Mended |
 | [spare-period](spare-period.md) | a backlog near a change of session stayed `unverified` in some reads | Mended |
+| [endless-limit](endless-limit.md) | the check of promise 9 could not fail on a farm with switches | Mended |
+| [frozen-orphan](frozen-orphan.md) | a node that was paused just before its launcher was killed stayed for good | Mended in part |

@@ -1,0 +1,60 @@
+# The speed of 0.7.0 on its bad days
+
+## The question
+
+Where does the time go in `site-failure --twin`, `backlog` and `stages` at full size, and what did each round of changes gain?
+
+## Method
+
+Each run had 90 turbines and ten edges, on a 32-core AMD EPYC virtual machine that ran nothing else. [side-by-side](../experiments/side-by-side/run) gave each farm 14 to 18 cores, which its 20 threads shared with its generator, link and headquarters (HQ).
+So the edges had less than their two cores each: in a catch-up the generator takes about four of the farm's. All runs used `--until-lone`.
+
+Shares are percent of the farm's cores, up to the 90%: in **u**ser code, in the **k**ernel for sockets and files, waiting for the **d**isk, and **i**dle.
+All edges are alike, so the machines that can be told apart are the gateways. Times are in seconds.
+
+## Before
+
+Commit d11657e6, seed 77111, one run each. `stages` shared its cores with `backlog`'s check for part of its catch-up.
+
+| Phase | Limit, and how it is counted | Half; 90%; last | u, k, d, i | Link busy | Why the last were last |
+|---|---|---|---|--:|---|
+| `site-failure --twin`: 680 lone pictures | 0.5: a crossing, the gateways' last batch and one more | 0.61; 1.16; 14.3. The 99% is 4.5 | 61, 20, 1, 17 | 89% | Faults. The four slowest ended within 9 s of an edge's cut-off. A line gateway waited until a failed holder was dropped, and late spans crossed three times |
+| `backlog`: batch gateways caught up | 3 to 4: a minute's samples at 0.5 µs each, on 18 cores | 12; 13; 13 | 72, 18, 2, 7 | 58% | None stands out |
+| Sparkplug gateways | The same | 9; 11; 12 | The same | | The same |
+| Line gateways | The same | 22; 23; 26 | The same | | More work: they have most of the bytes, and send 500 ms for each round trip of a full edge |
+| `stages`: batch gateways caught up | 8: twice `backlog`'s, for an outage as long and a second storm | 36; 96; 145 | 81, 13, 1, 5 | 28% | Work that grew with lateness: dating, and reads the long way |
+| Sparkplug gateways | The same | 0.6; 25; 119 | The same | | The same |
+| Line gateways | The same | 103; never; never | The same | | Those that send live samples first never got an answer quick enough to send anything else |
+
+Both catch-ups are bound by processors, and the pictures by their tail. So the work went to less for each sample, and to not waiting for a failed holder.
+
+## Each round of changes
+
+A row's two builds took turns on one seed, once each. Many changes landed between them, so **no row is one change's own gain.** Those are in [answering-without-a-holder](answering-without-a-holder.md), [one-crossing](one-crossing.md), [flat-reads](flat-reads.md), [the-gate](the-gate.md), [backlogs-beside-live](backlogs-beside-live.md), [late-readers](late-readers.md) and [calm-cost](calm-cost.md), mostly as counts or virtual time.
+
+| Builds, and seed | Scenario | Figure | Before | After | Checked |
+|---|---|---|---|---|---|
+| d11657e6 and d903495c, 77121, with profiles on. The host withheld 3 to 11% from the first | `site-failure --twin` | Lone pictures: p99; slowest; over 0.8 s | 8.7; 15.0; 166 | 1.23; 5.8; 47 | 1 late alert, and none |
+| | | Edges' cores | 7.25 | 7.05 | |
+| | `backlog` | Last alert; caught up; calm again | 27.7; 32.2; 35 | 18.0; 20.2; **70** | 40 and 21 late alerts |
+| d903495c and 70ec3143, 77131 | `site-failure --twin` | Lone pictures: p99; slowest; over 0.8 s | 1.29; 4.3; 40 | 1.22; 3.5; 42 | No violation |
+| | | Edges' cores | 6.35 | 5.87 | |
+| | `stages` | Last held alert; caught up | 172; 148 | 167; 63 | No |
+| | | Slowest live alert; edges' cores | 17.3; 9.6 | 0.9; 8.0 | |
+| d11657e6 and 35c90b82, 77141. The host withheld 4 to 10% from the first | `slow-edge --twin` | Slowest lone picture; slowest lone alert; edges dropped | 3.3; 1.03; 2 | 2.3; 0.62; 1 | No |
+| | | Slowest storm picture; edges' cores | 6.8; 8.4 | 2.3; 6.95 | |
+| | `last-two` | Slowest lone picture; slowest storm picture; an edge's peak MiB | Its gateways never caught up | 6.5; 19.0; 3,139 | No |
+
+With neither change, 0.6.0 and d11657e6 took turns on seeds 77112 and 77113. `storm`'s slowest picture took 0.49 and 0.50 s, against 0.51 and 0.50. `ingest` did 6.4 and 6.4 M samples a CPU-second, against 6.4 and 6.1.
+
+## The check
+
+A run with `--until-lone` was silent for 100 s while it asked for 200 of the storm's pictures, and its check then held all 6,030 at once. HQ surveys the whole farm to answer for each that has no record yet.
+The check now judges one picture at a time, as of the revision that was listed before the snapshot's download. Of pictures with no record that the run has not waited for, it asks for one of each rule in 64.
+`site-failure --twin` is now checked in 56 to 82 s. `backlog` takes 80 to 200 s, since an outage disturbs every rule on every turbine, and each is evaluated over the whole run. The check's memory was not measured.
+
+## What failed
+
+- **A shared computer gave no times.** Its host withheld 15 to 55% of the cores, and both first runs collapsed on it. So most single changes have only counts, profiles or virtual time.
+- **A cheaper generator.** A line costs it 250 to 330 ns, and the edge's parser 116. Making each sensor's constants once, and keeping a stamp's whole seconds, gained less than the noise, and was dropped.
+- **One run had some twenty pictures of 8 s** as HQ's machines failed: [slow-hq-failover](bugs/slow-hq-failover.md).
