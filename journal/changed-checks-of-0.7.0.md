@@ -75,3 +75,27 @@ A model that wrote none of these changes read them, from 23f15de6 to c55e739b. I
 | 0.6.0's folders, ledgers and `released.txt` | They now come from that release itself, so one call counts as new |
 | `once_failed.txt` | Seven more seeds, and none fewer |
 | Figures, headroom, settings and the command line's tests | More cases |
+
+## A second reading, from d396e300 to 98fb27a9
+
+An independent reader wrote none of these changes. It ran three simulated stories, three to five times each. All else is from reading. No test from before d396e300 was deleted, and `audit/` and `once_failed.txt` are unchanged.
+
+| Test or check | Verdict |
+|---|---|
+| Pictures after the download (`promise/snapshots.go`) | **Slightly looser.** Contents are judged as listed when the check began, so a revision that comes during the check is not. Under `--until-lone`, most alerts with no record are not fetched, so a picture that can't be had goes unseen. A listed revision must now exist |
+| Promise 9's limit | Stricter, but **only half mended.** `promise/linked.go:34` lacks the clip, so a linked snapshot with a steady switch still makes its farm's limit [endless](bugs/endless-limit.md) |
+| The recorded exam | **Slightly looser.** Its one partial linked snapshot is now `collecting`, whose contents are not checked |
+| `docs/promises.md` | **Changed.** An edge no longer counts as listening from when its disk failed, if it then stopped. So more time may be `unjudged` ([steward-8](bugs/steward-8.md)) |
+| `TestAGapIsNotPutDownToEdgesThatHaveLongBeenBack` | **The claim is true.** Without the drain, the slow edge was `down` from 227 to 310 s in three runs of three, with over four minutes of turns booked. Why new connections, which have none booked, don't bring it back is not explained, and no test now plays that. [Its entry](bugs/stale-away.md) says that the second dial is not in the product, but a1227a5d put it there |
+| `TestPicturesOfTwinsDoNotWaitForAnEdgeToBeGivenUp`, new | **Its workload was eased after a failure** (ea82adf7), and no entry says so. A picture of 2.2 s breaks no promise, only the goal of 1.5 s. With the switch put back, the frozen leader's case passed five runs of five, in 0.77 s at most. Put it back |
+| `TestAChangeInTheWriteOfAStepBackIsMarkedAndThenMoved`, `TestChangesFollowTheirHeartbeatsStepBack` | Stricter. They want the right value where a mark would do, and at more times |
+| The two tests of a chain against a group | As strict. Only the count of quick reads has a new source |
+| `TestNoProofReachesBackToTimesThatWereShownTwice`, `TestTheQuickTimingOfABacklogIsThatOfTheLongWay` | Stricter on answers, since every span is compared. Their counts of proofs would now pass if every read took the long way |
+| Ingest's gate, and the other edited tests | As strict. Only comments, signatures and added cases differ |
+| Issues that left `known/INDEX.txt` | Each has an ordinary test. Two leave a rest that is in no list: [gauge-5](bugs/gauge-5.md) for batch and MQTT gateways with backlogs, and [twin-old-copy](bugs/twin-old-copy.md) with both first copies out of reach. Only tests in virtual time hold [verge-1](bugs/verge-1.md), and its script still failed with half the cores' time withheld. The new `old-port-drain` and `slow-hq-failover` have no test |
+| New entries of `heldBack` | True, by reading cbaa4004. But a try on an edge of 0.6.0 counts alerts, which a newer headquarters labels as recordings. `KeepUnanswered` is gone with no entry, so a standby of 0.6.0 rescues nothing from a newer taker. That costs only time |
+
+**Answering without a late holder.** No way was found to acknowledge a sample that is on fewer than two disks. Two leads were not shown:
+
+- A standby still vouches for every entry (`source/fetch.go:125`), though a bypassed one may be only on other disks. If its calls to those fail after a takeover, it takes the hole for the source's.
+- A late primary may stay primary, and lose a diverted offer with its connection. The gateway's next sign of life could then reach it before the standby's copy of a change.
