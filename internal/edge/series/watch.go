@@ -54,7 +54,8 @@ func (w Wait) AwaitsOnlyALook() bool { return w.Settled == w.Reached-changesReve
 type Watch struct {
 	Wait
 	shape    Shape
-	feed     *Feed // Nil for AddUnread.
+	feed     *Feed  // Nil for AddUnread.
+	cells    []cell // A buffer for live samples.
 	sensors  []dating.Watch
 	apart    []apart // By kind, as sensors then is, for AddUnread.
 	gateways []*gatewayWatch
@@ -184,10 +185,14 @@ func (w *Watch) Forget(kind sample.KindID) {
 
 // addSamples gives each of some sensors, from the first on, its samples of a section.
 func (w *Watch) addSamples(sensors []dating.Watch, section []byte, e *log.Entry, now sample.Time) {
-	own := roomFor(len(section) / usualSize)
-	defer own.leave()
-	own.watched, _ = appendCells(own.watched[:0], section, len(sensors), "")
-	w.addCells(sensors, own.watched, e, now)
+	cells := &w.cells
+	if guess := len(section) / usualSize; guess > usualRoom {
+		own := roomFor(guess)
+		defer own.leave()
+		cells = &own.watched
+	}
+	*cells, _ = appendCells((*cells)[:0], section, len(sensors), "")
+	w.addCells(sensors, *cells, e, now)
 }
 
 func (w *Watch) addCells(sensors []dating.Watch, cells []cell, e *log.Entry, now sample.Time) {
