@@ -9,4 +9,7 @@
 
 **Fix.** The rule gives way if the periodic samples bear a change's offset out better: by having come with it, or by alone having had its stamp. `TestAChangeGoesByTheRunThatCameWithIt` failed before.
 
-**Left.** In 2 runs of 30 the seed is late only, by up to 0.4 s. Its step lies in a backlog, as in [clock-11](clock-11.md). Alerts come 6 s later in those orders than in another, which was not traced.
+**Its lateness.** Its step lies in a backlog that comes in no order, as in [clock-11](clock-11.md), so it takes three looks that each move samples. Each spent 2 s logging its copies, and then rested for a second more.
+The seed was late by up to 0.5 s in 2 orders of 30, and after other changes in 3 of 9, CI's among them. The rest after a look that moved samples now counts from that look's start. None of 20 orders was late.
+
+**Left.** The slowest of those had only 0.3 s to spare. Alerts come up to 7 s later in some orders than in others, which was not traced.

@@ -238,15 +238,16 @@ func (s *Stages) redate(ctx context.Context, l *lane, table *route.Table, open s
 	if done && !one.changed {
 		m.agreed = m.began
 	}
-	m.began = 0
-	if one.changed {
-		m.moved = m.moved.Add(sample.Span{From: open, To: now})
+	restsFrom := now
+	if one.changed { // More of the backlog has gathered while its copies were logged.
+		m.moved, restsFrom = m.moved.Add(sample.Span{From: open, To: now}), m.began
 	}
+	m.began = 0
 	m.rest = min(2*m.rest, mostRest)
 	if m.due || one.changed {
 		m.rest = leastRest
 	}
-	if m.next = now + m.rest; m.due || one.changed || one.mayChange && now-m.called < followFor {
+	if m.next = restsFrom + m.rest; m.due || one.changed || one.mayChange && now-m.called < followFor {
 		m.open = earlier(m.open, one.since)
 	}
 }
