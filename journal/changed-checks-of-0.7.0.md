@@ -99,3 +99,5 @@ An independent reader wrote none of these changes. It ran three simulated storie
 
 - A standby still vouches for every entry (`source/fetch.go:125`), though a bypassed one may be only on other disks. If its calls to those fail after a takeover, it takes the hole for the source's.
 - A late primary may stay primary, and lose a diverted offer with its connection. The gateway's next sign of life could then reach it before the standby's copy of a change.
+
+After that reading, the linked snapshots' limit was clipped too, and the frozen leader's story of twins has its switch again. It had been taken out after that story took 2.2 s in three runs of four.

@@ -25,7 +25,7 @@ With "No wrong answer", what is left concerns only tests, cost or reach. Open on
 | [count-of-sensors](count-of-sensors.md) | health reads a backlog's notices again and again | Mended in part |
 | [engineer-3](engineer-3.md) | the worst value had no caveat when the peak was not seen | Mended in part |
 | [seed-92002316](seed-92002316.md) | a reboot's gap is `not_dated` during a later backlog | Mended |
-| [gauge-5](gauge-5.md) | one slow path between two edges keeps gateways out of an idle edge | Mended |
+| [gauge-5](gauge-5.md) | one slow path between two edges keeps gateways out of an idle edge | Mended in part |
 | [last-batches-unread](last-batches-unread.md) | a busy edge drops the last batches of a gateway that has died | Mended in part |
 | [latch-6](latch-6.md) | what the fixes to receivers left, or broke | Mended in part |
 | [live-first](live-first.md) | a gateway that sends live samples first never gets to its backlog | Mended in part |
@@ -55,7 +55,7 @@ With "No wrong answer", what is left concerns only tests, cost or reach. Open on
 | [drawn-815](drawn-815.md) | a fast clock's samples are misdated near its step | Mended in part |
 | [starved-step](starved-step.md) | a clock's step back on starved edges is dated late | Open |
 | [rounded-slow](rounded-slow.md) | samples with rounded times are doubled, marked or left out | Mended, but for a limit |
-| [twin-old-copy](twin-old-copy.md) | a twin's old copies hide a silence | Mended |
+| [twin-old-copy](twin-old-copy.md) | a twin's old copies hide a silence | Mended in part |
 | [verge-2](verge-2.md) | headquarters' memory grows while a farm that others save from is away | Mended |
 | [hinge-5](hinge-5.md) | a case's export gives two sensors one name | Mended |
 | [steward-4](steward-4.md) | a line that is cut inside a number is stored | Mended |

@@ -8,6 +8,6 @@
 
 **Fix.** The story drains those turns as its fault ends (`memnet.World.Drain`). Nothing else in it has changed, nor has the product.
 
-**A lead.** An edge dials again only a peer that it doesn't hear. One that it hears, and that says that it can't hear this one, keeps its stuck connection. To dial that again after 5 s did not mend the old story by itself, and is not in the product.
+**A lead.** An edge dials again only a peer that it doesn't hear. One that it hears, and that says that it can't hear this one, keeps its stuck connection. To dial that again after 5 s did not mend the old story by itself. Edges now do so: [verge-6](verge-6.md).
 
 **Test.** `TestAGapIsNotPutDownToEdgesThatHaveLongBeenBack`.

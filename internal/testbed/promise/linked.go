@@ -30,11 +30,10 @@ func (c *checker) noteLinked(ctx context.Context, hq Headquarters) error {
 		if err != nil {
 			return fmt.Errorf("download the %s: %w", subject, err)
 		}
-		for g, whole := range all.whole {
-			c.saved[g] = c.saved[g].Union(whole)
-		}
+		asked := c.spread(all.contents().Raw)
+		c.noteSaved(all, asked)
 		if all.Snapshot != nil && all.Snapshot.State != api.Collecting {
-			c.checkContents(subject, all.Snapshot.State, c.spread(all.Snapshot.Raw), all.Snapshot.Missing, all, func(group) bool { return true })
+			c.checkContents(subject, all.Snapshot.State, asked, all.Snapshot.Missing, all, func(group) bool { return true })
 		}
 	}
 	return nil

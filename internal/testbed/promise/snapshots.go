@@ -11,6 +11,7 @@ import (
 
 	"github.com/windsnap/windsnap/api"
 	"github.com/windsnap/windsnap/client"
+	"github.com/windsnap/windsnap/internal/sample"
 )
 
 const (
@@ -64,14 +65,7 @@ func (c *checker) checkSnapshot(ctx context.Context, hq machine, id string, memb
 	}
 	c.raw.Add(all.samples)
 	asked := c.spread(all.Snapshot.Raw)
-	c.mu.Lock()
-	for g, whole := range all.whole {
-		if c.cat.Kinds[g.kind].OnChange { // A steady switch lacks no sample at any time.
-			whole = whole.Minus(whole.Minus(asked[g]))
-		}
-		c.saved[g] = c.saved[g].Union(whole)
-	}
-	c.mu.Unlock()
+	c.noteSaved(all, asked)
 
 	listed := map[string]bool{}
 	for _, a := range all.Snapshot.Members {
@@ -104,6 +98,18 @@ func (c *checker) checkSnapshot(ctx context.Context, hq machine, id string, memb
 		}
 		return nil
 	})
+}
+
+// noteSaved adds a snapshot's download to the raw data that the link has had to carry.
+func (c *checker) noteSaved(all *download, asked map[group]sample.Spans) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	for g, whole := range all.whole {
+		if c.cat.Kinds[g.kind].OnChange { // A steady switch lacks no sample at any time.
+			whole = whole.Minus(whole.Minus(asked[g]))
+		}
+		c.saved[g] = c.saved[g].Union(whole)
+	}
 }
 
 // eachPicture fetches the alerts' pictures, and holds each only while it is judged. It asks for those of one

@@ -63,7 +63,7 @@ func TestPicturesOfTwinsDoNotWaitForAnEdgeToBeGivenUp(t *testing.T) {
 		t.Run(fmt.Sprint(f.kind, f.machine), func(t *testing.T) {
 			s := onSite()
 			s.rules, s.events = s.rules[:1], nil
-			if f.kind == pause && f.machine != leader {
+			if f.kind == pause {
 				s.taps = []tap{{0, 0}, {35 * second, 1}, {twinsFailAt + 50*milli, 2}}
 				s.gateways[2].components = append(s.gateways[2].components, tapComponent)
 				s.rules[0].text += ", tap position"
