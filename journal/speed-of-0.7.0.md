@@ -47,6 +47,33 @@ A row's two builds took turns on one seed, once each. Many changes landed betwee
 
 With neither change, 0.6.0 and d11657e6 took turns on seeds 77112 and 77113. `storm`'s slowest picture took 0.49 and 0.50 s, against 0.51 and 0.50. `ingest` did 6.4 and 6.4 M samples a CPU-second, against 6.4 and 6.1.
 
+## Against 0.6.0
+
+[The manual](../docs/performance.md#against-060) has the figures: cbaa4004 and ab8f1b92 in turn, on seeds 77151 to 77153. The host withheld under 1%. Two small changes to the engine came after ab8f1b92.
+The checks that are missing ran out of time. `stages` shared its cores with `backlog`'s last 140 s and, at low priority, its check. Alone on them, an earlier commit caught up in 63 s, so it lies near a cliff.
+
+This is where the time went on the first seed:
+
+| Phase | Limit | Half; 90%; last | u, k, d, i | Link busy | Why the last were last |
+|---|---|---|---|--:|---|
+| `site-failure --twin`: 680 lone pictures | 0.5 | 0.59; 0.77; 4.3. The 99% is 1.65 | 59, 20, 1, 20 | 94% | Faults: the four slowest ended within 0.7 s of an edge's failure, and three have a switch |
+| `backlog`: batch and Sparkplug gateways | 3 to 4 | 7 to 8; 8 to 9; 9 | 74, 17, 2, 8 | 71% | None stands out |
+| Line gateways | The same | 15; 16; 17 | The same | | More work, as before |
+| `stages`: batch and Sparkplug gateways | 8 | 0.4; 19; 35 | 82, 13, 1, 5 | 45% | Not traced |
+| Line gateways | The same | 78; never; never | The same | | Probably those that send live samples first, on full edges |
+
+## What stands in the way
+
+| Goal | Now | Measurement |
+|---|---|---|
+| Lone pictures in 0.8 s | 1.1 to 1.7 | 38 to 56 of 680 take longer, and nine of the twelve slowest have a switch. The link is 94% busy. They were [not traced at full size](answering-without-a-holder.md#what-stands-in-the-way) |
+| `backlog` in 6 s | 14 to 18 | The cores are 7 to 9% idle. A backlog's sample costs [1.7 µs, against 0.5](the-gate.md). An edge had 0.8 cores, so ten separate machines should be quicker, which was not tried |
+| `stages` in 15 s | Not in 170 | The cores are 5% idle. The ledger takes 15% of the edges' time and fetches 14%, with [about nine reviews a task](backlogs-beside-live.md#what-stands-in-the-way) |
+| `site-failure` on 3 cores | 5.9 with twins | [Messages, syncs, the scheduler, parsers and codec](calm-cost.md) take over 2 before any rule runs |
+| `last-two`'s survivors under half of their cores, and 5 GB | 3.1 to 3.4 of 8, and 3.1 GB | One unchecked run, averaged over its whole story |
+
+`after-overload`, `long-backlog` and `site-failure` without twins were not run at full size.
+
 ## The check
 
 A run with `--until-lone` was silent for 100 s while it asked for 200 of the storm's pictures, and its check then held all 6,030 at once. HQ surveys the whole farm to answer for each that has no record yet.

@@ -20,6 +20,6 @@ A test of the second found that late samples just before a chain stayed `unverif
 
 **Later causes.** A gateway that sends live samples first got [slow answers](live-first.md). Its backlog was [read the long way](../flat-reads.md), and [dated in full](../backlogs-beside-live.md). While an edge stayed dead, each test of silence was reviewed again and again.
 
-At full size on 18 cores, gateways had never caught up. With those mended they did so in 63 s, and the last held alert came after 167 s. That is one run, and its goal is 15 s.
+At full size on 18 cores, gateways had never caught up. With those mended they did so in 63 s, and the last held alert came after 167 s. That is one run, and its goal is 15 s. On [three more seeds](../speed-of-0.7.0.md#against-060), with fewer cores to spare, line gateways had not caught up after 170 s.
 
 **Left.** Each new owner of a task reads the outage again, and each edge that returns makes new owners. A review reads its rule's whole warm-up, however short the late span. [What stands in the way](../backlogs-beside-live.md#what-stands-in-the-way) has the counts.
