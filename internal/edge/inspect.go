@@ -28,8 +28,9 @@ import (
 // inspectionAsk is Brief from an edge that reads an inspection's Watched.
 type inspectionAsk struct {
 	Brief bool
-	// HeardIn asks only for what has been heard in that time.
-	HeardIn *time.Duration `cbor:",omitempty"`
+	// HeardIn asks only for what has been heard in that time, and was taken after TakenAfter.
+	HeardIn    *time.Duration `cbor:",omitempty"`
+	TakenAfter sample.Time    `cbor:",omitempty"`
 }
 
 type heardLately struct{ Groups []source.Heard }
@@ -60,7 +61,7 @@ const smallDisk = "Its disk is too small for an hour of samples: they take about
 
 func (e *Edge) answerInspect(_ context.Context, ask inspectionAsk) (inspection, error) {
 	if ask.HeardIn != nil {
-		return inspection{HeardIn: &heardLately{e.sources.HeardIn(*ask.HeardIn)}}, nil
+		return inspection{HeardIn: &heardLately{e.sources.HeardIn(*ask.HeardIn, ask.TakenAfter)}}, nil
 	}
 	rules, watched := e.runner.Coverage(ask.Brief)
 	usage, set := e.log.Usage(), e.opts.Settings

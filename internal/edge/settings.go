@@ -168,7 +168,7 @@ func (e *Edge) nextSettings(ctx context.Context) (_ takenSettings, isDue bool) {
 	if !wanted.Proven && slices.ContainsFunc(farm.Health.Edges, hasFailed) {
 		return taken, false
 	}
-	if taken.closesPort = closesPort(&s.effective, &next); taken.closesPort && !e.addHeard(ctx, heardGroups{}, time.Now()) {
+	if taken.closesPort = closesPort(&s.effective, &next); taken.closesPort && !e.addHeard(ctx, heardGroups{}, time.Now(), 0) {
 		return taken, false
 	}
 	taken.MustReachHQ = next.Differs(&s.effective, settings.LinkKeys...)

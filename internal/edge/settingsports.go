@@ -17,12 +17,8 @@ import (
 // Settings that close a port pass only on evidence. The edge notes what the farm hears just before its restart, and all of
 // that must be heard again afterwards.
 
-const (
-	// listensFor is the least time that a sensor has to be heard in. It is enough for a gateway that sends once a minute.
-	listensFor = 80 * time.Second
-	// oldPortDrains is ample for what came through the old port to have reached its source stage.
-	oldPortDrains = 5 * time.Second
-)
+// listensFor is the least time that a sensor has to be heard in. It is enough for a gateway that sends once a minute.
+const listensFor = 80 * time.Second
 
 type heardGroups map[sample.Group]source.Heard
 
@@ -31,10 +27,10 @@ func closesPort(was, is *settings.Edge) bool {
 }
 
 // addHeard adds what the edges in reach have heard since some time. It reports whether all have said, which one of 0.6.0 doesn't.
-func (e *Edge) addHeard(ctx context.Context, to heardGroups, since time.Time) (isWhole bool) {
+func (e *Edge) addHeard(ctx context.Context, to heardGroups, since time.Time, takenAfter sample.Time) (isWhole bool) {
 	isWhole = true
 	for _, name := range slices.Sorted(maps.Keys(e.mesh.Statuses())) {
-		answer, err := e.inspect.Call(ctx, name, inspectionAsk{Brief: true, HeardIn: new(time.Since(since))})
+		answer, err := e.inspect.Call(ctx, name, inspectionAsk{Brief: true, HeardIn: new(time.Since(since)), TakenAfter: takenAfter})
 		if err != nil || answer.HeardIn == nil {
 			isWhole = false
 			continue
@@ -53,7 +49,7 @@ func (e *Edge) noteWhatIsHeard(ctx context.Context, next *takenSettings) bool {
 	began, heard := time.Now(), heardGroups{}
 	mayCome := func(h source.Heard) bool { return h.Sensors < h.Of && time.Since(began) < h.Within }
 	for isDone := false; !isDone; {
-		if !chans.Sleep(ctx, turnEvery) || e.wantedSettings().At != next.At || !e.addHeard(ctx, heard, began) {
+		if !chans.Sleep(ctx, turnEvery) || e.wantedSettings().At != next.At || !e.addHeard(ctx, heard, began, 0) {
 			return false
 		}
 		isDone = !slices.ContainsFunc(slices.Collect(maps.Values(heard)), mayCome)
@@ -64,11 +60,12 @@ func (e *Edge) noteWhatIsHeard(ctx context.Context, next *takenSettings) bool {
 
 // hearAgain returns nil once all has been heard anew, or ctx has ended.
 func (e *Edge) hearAgain(ctx context.Context, awaited []source.Heard) error {
-	if len(awaited) == 0 || !chans.Sleep(ctx, oldPortDrains) {
+	if len(awaited) == 0 {
 		return nil
 	}
+	// What came through the old port was stamped by this edge's clock, before its restart.
 	for began, heard := time.Now(), (heardGroups{}); chans.Sleep(ctx, turnEvery); {
-		e.addHeard(ctx, heard, began)
+		e.addHeard(ctx, heard, began, sample.At(began))
 		var lacks, overdue int
 		for _, was := range awaited {
 			missing := max(0, was.Sensors-heard[was.Group].Sensors)

@@ -8,7 +8,7 @@ With "No wrong answer", what is left concerns only tests, cost or reach. Open on
 |---|---|---|
 | [direct-doubt](direct-doubt.md) | an OPC UA counter was listed as unknown for 43 ms around an edge's cut-off | Open |
 | [slow-hq-failover](slow-hq-failover.md) | pictures took 8 s when one of headquarters' machines failed | Open |
-| [old-port-drain](old-port-drain.md) | a trial that closes a port may pass on what came through it | Open |
+| [old-port-drain](old-port-drain.md) | a trial that closes a port may pass on what came through it | Mended |
 | [seed-72011202](seed-72011202.md) | switches that a gateway loses with its name are put down to the source or the farm | Open |
 | [shown-again](shown-again.md) | an edge that returns alone from a power cut shows committed alerts as new | Open |
 | [held-silence](held-silence.md) | silences ring for gateways that the farm holds back | Open |

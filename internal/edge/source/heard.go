@@ -21,30 +21,31 @@ type Heard struct {
 }
 
 // HeardIn lists the groups whose source stages are on this edge, with what has come of each in the last while.
-// Unlike Hearing, it takes nothing on trust.
-func (s *Stages) HeardIn(last time.Duration) (all []Heard) {
+// It leaves out what the farm had taken by some time, however late its stage got to it. Unlike Hearing, it takes nothing on trust.
+func (s *Stages) HeardIn(last time.Duration, takenAfter sample.Time) (all []Heard) {
 	since := time.Now().Add(-last)
+	counts := func(h *hearing) bool { return h.last.After(since) && h.arrived > takenAfter }
 	for l := range s.each {
 		for _, c := range l.all {
 			if c.isInCatalog() {
-				all = append(all, c.heardSince(since))
+				all = append(all, c.countHeard(counts))
 			}
 		}
 	}
 	return all
 }
 
-func (c *channel) heardSince(since time.Time) Heard {
+func (c *channel) countHeard(counts func(*hearing) bool) Heard {
 	heard, pause := Heard{Group: c.group, Of: 1}, slices.Max(c.hearing.pauses[:])
 	if c.shape.OnChange {
-		if isSteady := c.hearing.pauses[roundsKept-1] > 0 && pause < shortestSilence; isSteady && c.hearing.last.After(since) {
+		if isSteady := c.hearing.pauses[roundsKept-1] > 0 && pause < shortestSilence; isSteady && counts(&c.hearing) {
 			heard.Sensors = 1
 		}
 		return heard
 	}
 	heard.Of, heard.Within = c.shape.Present().Sensors, max(min(2*pause, longestPause), time.Duration(missedSamples*c.shape.Period))
 	for _, sensor := range c.roll.sensors {
-		if sensor.last.After(since) {
+		if counts(&sensor) {
 			heard.Sensors++
 		}
 	}

@@ -86,3 +86,31 @@ func TestAFetchForHearingsReadsNothingOfABacklogThatCameAfterIt(t *testing.T) {
 		}
 	}
 }
+
+func TestWhatAStageGetsToLateIsNotHeardAnew(t *testing.T) {
+	story(t, func(f *farm) {
+		f.SetRule("read nacelle temp | alert if above 95")
+		f.route(edges...)
+		heard := func(takenAfter sample.Time) (sensors int) {
+			for _, stages := range f.stages {
+				for _, group := range stages.HeardIn(time.Minute, takenAfter) {
+					sensors += group.Sensors
+				}
+			}
+			return sensors
+		}
+		f.runUntil(1)
+		old := backlogOf(f.span(0, 1))
+		f.runUntil(20)
+		f.keep("c", old)
+		f.runUntil(23)
+		if all, anew := heard(0), heard(f.at(2)); all != 1 || anew != 0 {
+			t.Errorf("%d sensors were heard, and %d of them anew: want 1 and 0", all, anew)
+		}
+		f.keep("c", backlogOf(f.span(22, 23)))
+		f.runUntil(26)
+		if anew := heard(f.at(2)); anew != 1 {
+			t.Errorf("%d sensors were heard anew, want 1", anew)
+		}
+	})
+}

@@ -21,7 +21,8 @@ const (
 // hearing tells when a sensor, or a group's gateways, have fallen silent. It learns how long they
 // usually pause, since some send ten times a second and others once a minute.
 type hearing struct {
-	last       time.Time // When a gateway was last heard.
+	last       time.Time   // When a gateway was last heard.
+	arrived    sample.Time // What was heard then arrived no earlier. A stage that is behind hears it much later.
 	roundSoFar time.Duration
 	pauses     [roundsKept]time.Duration // The longest of each round, latest first.
 }
@@ -77,6 +78,7 @@ func (l *lane) noteHeard(now time.Time, e *log.Entry) {
 			c.valued.until = 0
 		}
 		c.hearing.heard(now)
+		c.hearing.arrived = e.Arrived
 		c.reached = max(c.reached, min(e.Span.To, sample.At(now)))
 	}
 }
