@@ -17,3 +17,16 @@ func TestWhatNeedsSamplesGetsNoAdviceOnItsTimes(t *testing.T) {
 		}
 	}
 }
+
+func TestAdviceFitsWhatWasTyped(t *testing.T) {
+	for text, want := range map[string]string{
+		"read power | record if above 1 MW | at most every 7":   "7 minutes or 7 hours? Write '7 min' or '7 h'. The offer takes minutes.",
+		"read power | record if above 1 MW | at most evry day":  "Did you mean 'at most every day'?",
+		"read power | record if above 1 MW | at most evry week": "Did you mean 'at most every week'?",
+		"read grid frequency | alert if outside 49,5-50,5 Hz":   "I read 50,5 as 50.5.",
+	} {
+		if r := Check(text, catalog.Reference(1, 1), nil); !strings.Contains(r.Message, want) {
+			t.Errorf("%s: %s", text, r.Message)
+		}
+	}
+}

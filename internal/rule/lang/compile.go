@@ -153,9 +153,12 @@ func (s *step) unknownStep(first bool) {
 	if first && s.seesName() {
 		s.stop(s.span(), "read "+s.text[s.span().start:s.span().end], "A rule begins with 'read'.")
 	}
-	s.refuseByName()
+	near, at := s.misspelt(stepWords)
+	if !strings.HasPrefix(near, "at most") { // Its "week" asks for no baseline.
+		s.refuseByName()
+	}
 	all := s.text[s.span().start:s.span().end]
-	if near, at := s.misspelt(stepWords); near != "" {
+	if near != "" {
 		s.stop(at, near, "I don't know the step '%s'. Did you mean '%s'?", s.typed(at), near+s.typed(span{at.end, s.span().end}))
 	}
 	lacks := ""

@@ -23,9 +23,3 @@ func TestKnownStationOfAnEarlierLayout(t *testing.T) {
 		}
 	}
 }
-
-func TestKnownTheAdviceOnABareIntervalCanBeTaken(t *testing.T) {
-	if r := Check("read power | record if above 1 MW | at most every 7", catalog.Reference(1, 1), nil); strings.Contains(r.Message, "'7s'") {
-		t.Errorf("it offers seconds, which it refuses: %s", r.Message)
-	}
-}

@@ -54,7 +54,7 @@ func (s *step) number(v *value, what string) float64 {
 		s.stop(t.span, noFix, "I can't use '%s' as a number. Write up to 15 digits, with a point for decimals, such as 1900 or 1.5.", s.typed(t.span))
 	}
 	if plain != t.text {
-		s.note("I read %s as %s.", s.typed(t.span), decimal(x))
+		s.note("I read %s as %s.", t.text, decimal(x))
 	}
 	return x
 }

@@ -49,6 +49,9 @@ func (s *step) duration() (sample.Time, span) {
 			if near := nearest(s.look(0).text, slices.Sorted(maps.Keys(timeUnits))); near != "" && !s.sees(stepWords) {
 				s.stop(s.look(0).span, near, "I don't know the time '%s'. Did you mean '%s'?", s.typed(s.look(0).span), near)
 			}
+			if s.head == everyHead { // It takes no seconds.
+				s.stop(at, decimal(x)+" min", "%s or %s? Write '%[3]s min' or '%[3]s h'. The offer takes minutes.", lengthIn(x, "minute"), lengthIn(x, "hour"), decimal(x))
+			}
 			s.stop(at, decimal(x)+"s", "%s or %s? Write '%[3]ss' or '%[3]s min'. The offer takes seconds.", lengthIn(x, "second"), lengthIn(x, "minute"), decimal(x))
 		}
 		if x <= 0 {
