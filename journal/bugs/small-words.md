@@ -15,6 +15,7 @@
 | A responder of one farm saw the name of another's failing receiver | A receiver of only others' rules is left out | `TestALimitedAccountHearsOfNoReceiverThatTakesOnlyOthersRules` |
 | `doctor` said nothing of a stopped upgrade | It warns | `TestAStoppedUpgradeIsAWarning` |
 | The list of rules said "No alerts" of one that records | It counts its recordings | None |
+| `at most every 7` offered seconds, `at most evry week` got advice on baselines, and `49,5-50,5` "I read -50,5" | The advice fits the step | `TestAdviceFitsWhatWasTyped` |
 
 The finders' stories of the first seven pass on real processes.
 
@@ -22,4 +23,3 @@ The finders' stories of the first seven pass on real processes.
 
 - Fleet's words for an upgrade or a change of settings can be stale.
 - Some dialogs refuse every Save after somebody else's, and narrow screens cut off buttons.
-- Some advice on rules is wrong: `TestKnownTheAdviceOnABareIntervalCanBeTaken`.
