@@ -154,7 +154,7 @@ func wipeCommand() *cobra.Command {
 		case !yes && !s.confirm("Delete this machine's data, keys and settings?"):
 			return errors.New("nothing was deleted; --yes goes ahead without asking")
 		}
-		return s.done(wipe.Do(), "Wiped. Its name stays in the fleet until it is replaced or retired.")
+		return s.done(wipe.Do(), "Wiped. If it has not been replaced or retired, its name is still in the fleet.")
 	})
 	cmd.Flags().StringVar(&data, "data", install.DefaultData, "the data `folder`, if the settings are gone")
 	cmd.Flags().BoolVarP(&yes, "yes", "y", false, "don't ask first")

@@ -16,10 +16,12 @@
 | `doctor` said nothing of a stopped upgrade | It warns | `TestAStoppedUpgradeIsAWarning` |
 | The list of rules said "No alerts" of one that records | It counts its recordings | None |
 | `at most every 7` offered seconds, `at most evry week` got advice on baselines, and `49,5-50,5` "I read -50,5" | The advice fits the step | `TestAdviceFitsWhatWasTyped` |
+| The dialogs for settings and receivers refused every Save after somebody else's | They show theirs, and ask which stands | "a draft that was overtaken can still be saved", "a stale form of a receiver can still be saved" |
+| Unticking "link lost" gave an error about `link_restored` | The events that follow from it go with it | The second of those |
+| Narrow screens cut off Sign out and the buttons of settings | They stay in view | "no narrow screen hides a version's button" |
 
 The finders' stories of the first seven pass on real processes.
 
 **Open,** with no fix tried:
 
 - Fleet's words for an upgrade or a change of settings can be stale.
-- Some dialogs refuse every Save after somebody else's, and narrow screens cut off buttons.

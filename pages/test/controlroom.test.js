@@ -82,6 +82,21 @@ test("a stale form of a receiver undoes nobody's change", async () => {
   assert.deepEqual((await site.api("GET", "/webhooks"))[0].farms, [2, 3]);
 });
 
+test("a stale form of a receiver can still be saved, and changes only what was typed", async () => {
+  const { id } = await site.api("POST", "/webhooks", { name: "duty", url: "http://127.0.0.1:9", severity: "critical", if_unacked_seconds: 3600 });
+  await press("Change…", admin.locator("#webhooks tr", { hasText: "duty" }));
+  await site.api("PATCH", `/webhooks/${id}`, { farms: [2] });
+  await dialog(admin).getByLabel("link lost").uncheck();
+  await press("Save", dialog(admin));
+  await shows(dialog(admin), /Somebody changed this receiver.*farm 2/s);
+  await press("Keep mine", dialog(admin));
+  await press("Save", dialog(admin));
+  await dialog(admin).waitFor({ state: "detached" });
+  const { farms, events } = (await site.api("GET", "/webhooks")).find((hook) => hook.id === id);
+  assert.deepEqual([farms, events], [[2], ["alert_raised", "alert_acked", "alert_withdrawn", "alert_cleared"]]);
+  await site.api("DELETE", `/webhooks/${id}`);
+});
+
 test("one page says what is active, shelved and not watched", async () => {
   const [seen, other] = [await overheat(1, 1), await overheat(3, 1)];
   await site.api("POST", "/alerts/ack", { alerts: [seen.id], note: "A crew goes at 07:00." });

@@ -45,3 +45,24 @@ test("a budget that would erase samples is asked about", async () => {
   await press("Save");
   await card().locator("pre", { hasText: "hold_mb = 1" }).waitFor();
 });
+
+test("a draft that was overtaken can still be saved", async () => {
+  await press("Change the settings…");
+  await site.api("PUT", "/farms/1/settings", { text: "link_mbps = 3" });
+  await dialog().getByLabel("Settings").fill("link_mbps = 2");
+  await press("Save");
+  await dialog().locator("pre", { hasText: "link_mbps = 3" }).waitFor();
+  await press("Keep mine");
+  await press("Save");
+  await card().locator("pre", { hasText: "link_mbps = 2" }).waitFor();
+});
+
+test("no narrow screen hides a version's button, or Sign out", async () => {
+  for (const width of [1280, 900, 360]) {
+    await page.setViewportSize({ width, height: 800 });
+    for (const name of ["Open…", "Sign out"]) {
+      const box = await page.getByRole("button", { name }).first().boundingBox();
+      assert.ok(box.x + box.width <= width, `${name} is cut off at ${width} px`);
+    }
+  }
+});

@@ -2,7 +2,7 @@
 import type { VNode } from "preact";
 import { useState } from "preact/hooks";
 import { call, prefix, useLoad, type ApiError } from "../lib/api";
-import { Card, Field, FormDialog, Problem, Tag, useMore, type Tone } from "../lib/parts";
+import { Card, Conflict, Field, FormDialog, Problem, Tag, useMore, type Tone } from "../lib/parts";
 import { useSite } from "../lib/site";
 import type { FarmSettings, SettingsVersion } from "../lib/types";
 import { capital, sentence, when } from "../lib/words";
@@ -11,17 +11,22 @@ const tones: Record<string, Tone> = { current: "good", waiting: "busy", trying: 
 
 function SettingsDialog({ now, from, done }: { now: FarmSettings; from?: SettingsVersion; done(): void }): VNode {
   const [question, setQuestion] = useState<string>();
+  const [latest, setLatest] = useState(now.latest), [theirs, setTheirs] = useState<FarmSettings>();
+  const { showDialog } = useSite(), path = `/farms/${now.farm}/settings`;
   const save = ({ text, note, confirm }: Record<string, string>) =>
-    call("PUT", `/farms/${now.farm}/settings`, { text, note, latest: now.latest, confirm: !!confirm || undefined }).then(done, (error: ApiError) => {
+    call("PUT", path, { text, note, latest, confirm: !!confirm || undefined }).then(done, async (error: ApiError) => {
+      if (error.status === 409) setTheirs(await call<FarmSettings>("GET", path));
       if (error.status !== 422) throw error;
       setQuestion(error.message);
       throw new Error("nothing has been saved");
     });
+  const isOvertaken = !!theirs && theirs.latest !== latest;
   return (
-    <FormDialog title={`Farm ${now.farm}'s settings${from ? `, from version ${from.version}` : ""}`} verb="Save" act={save}>
+    <FormDialog title={`Farm ${now.farm}'s settings${from ? `, from version ${from.version}` : ""}`} verb="Save" act={save} disabled={isOvertaken}>
       <p>Write them as in an edge's file. Those under <code>[edges.NAME]</code> are for that edge alone. Edges restart for them one at a time.</p>
       <Field label="Settings"><textarea name="text" rows={12} spellcheck={false} placeholder={'mqtt = ":8883"\nlink_mbps = 2'} defaultValue={(from ?? now).text} onInput={() => setQuestion(undefined)} /></Field>
       <Field label="Why"><input name="note" maxLength={500} /></Field>
+      {isOvertaken && <Conflict what="Somebody saved these settings" keep={() => setLatest(theirs.latest)} discard={() => showDialog()}><pre>{theirs.text}</pre></Conflict>}
       {question && <div class="verdict ask stack" role="alert"><p>{question}.</p><label><input type="checkbox" name="confirm" required /> Erase them</label></div>}
     </FormDialog>
   );
@@ -49,7 +54,7 @@ function Settings({ now, reload }: { now: FarmSettings; reload(): void }): VNode
         </tbody>
       </table>
       {history.length > 0 && (
-        <table>
+        <table class="managed">
           <thead><tr><th>Version</th><th>Time (UTC)</th><th>By</th><th>Why</th><th /></tr></thead>
           <tbody>
             {history.map((v) => (

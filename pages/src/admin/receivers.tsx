@@ -5,9 +5,9 @@ import { call } from "../lib/api";
 import { Problem, useAction } from "../lib/parts";
 import { useSite } from "../lib/site";
 import type { Webhook } from "../lib/types";
-import { duration, numbered, sentence, when } from "../lib/words";
+import { sentence, when } from "../lib/words";
 import { Managed } from "./list";
-import { eventWords, ReceiverDialog, titleOf } from "./receiver";
+import { choicesOf, ReceiverDialog, titleOf } from "./receiver";
 import { Secret } from "./secret";
 
 const warning = "Messages that wait for it are dropped. To keep them, change it instead.";
@@ -27,15 +27,10 @@ function TestButton({ hook: { id, failing = [] } }: { hook: Webhook }): VNode {
 }
 
 function About({ hook: h }: { hook: Webhook }): VNode {
-  const only = [
-    h.farms && numbered("farm", h.farms), h.rules && numbered("rule", h.rules), h.severity && `${h.severity} or higher`,
-    h.if_unacked_seconds && `unacknowledged for ${duration(h.if_unacked_seconds)}`, h.repeat_seconds && `again every ${duration(h.repeat_seconds)}`, h.hours && `${h.hours} ${h.zone}`,
-    h.topic && `states under ${h.topic}`, h.header_names && `with ${h.header_names.join(", ")}`, h.events?.map((event) => eventWords[event] ?? event).join(", "),
-  ];
   return (
     <td class="wide">
       {h.name && <><b>{h.name}</b>: </>}{h.format} to {h.to?.join(", ") ?? h.url} <code class="quiet">{h.id}</code>
-      <p class="quiet">{only.filter(Boolean).join("; ")}</p>
+      <p class="quiet">{choicesOf(h)}</p>
       {h.failing?.map((f) => <p class="problem">Not delivering {f.to && `to ${f.to.join(", ")} `}since {when(f.since)} UTC. {sentence(f.reason)} Its messages wait.</p>)}
     </td>
   );
