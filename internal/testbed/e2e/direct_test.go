@@ -38,11 +38,27 @@ type directFarm struct {
 	server, device *peers.Server
 }
 
+// prepareToKeep returns a fleet's folder. If the test fails, that is left in place, and its machines' logs are printed.
+func prepareToKeep(t *testing.T, fleet launch.Fleet) *launch.Layout {
+	dir := must.Get(os.MkdirTemp("", "windsnap-direct-"))
+	layout := must.Get(launch.Prepare(dir, fleet))
+	t.Cleanup(func() {
+		if layout.Release(); !t.Failed() {
+			must.Do(os.RemoveAll(dir))
+			return
+		}
+		for _, node := range layout.Nodes {
+			log, _ := os.ReadFile(layout.Path(node, launch.LogFile))
+			t.Logf("%s, whose data is kept in %s:\n%s", node.Name, dir, log)
+		}
+	})
+	return layout
+}
+
 func startDirectFarm(t *testing.T) *directFarm {
 	fleet := launch.Default()
 	fleet.Edges, fleet.Relays, fleet.Link.Off = 3, true, true
-	layout := must.Get(launch.Prepare(t.TempDir(), fleet))
-	t.Cleanup(layout.Release)
+	layout := prepareToKeep(t, fleet)
 	var certificates [][]byte
 	for _, edge := range layout.Find(launch.Edge, 1) {
 		own := opcua.Client{Folder: opcua.FolderIn(layout.Path(edge, "data"))}
@@ -122,6 +138,7 @@ func TestACounterReachesHeadquartersWhileEachEdgeFails(t *testing.T) {
 			began := time.Now()
 			for _, edge := range f.Find(launch.Edge, 1) {
 				time.Sleep(6 * time.Second)
+				t.Log(time.Now().UTC().Format(time.StampMilli), fault, edge.Name)
 				must.Do(f.Do(fault + " " + edge.Name))
 				time.Sleep(5 * time.Second)
 				must.Do(f.Do(cure + " " + edge.Name))
