@@ -37,6 +37,10 @@ func (e *Edge) newReaders() *direct.Readers {
 	if protocols == nil {
 		protocols = map[string]direct.Protocol{catalog.OPCUA: client.Subscribe, catalog.Modbus: modbus.Poll}
 	}
+	yield := e.opts.Yield
+	if yield == nil {
+		yield = runtime.Gosched
+	}
 	return direct.New(direct.Options{
 		Ledger:    e,
 		FS:        e.opts.FS,
@@ -44,7 +48,7 @@ func (e *Edge) newReaders() *direct.Readers {
 		Table:     e.table.Load,
 		Protocols: protocols,
 		Cores:     e.opts.Cores,
-		Yield:     runtime.Gosched,
+		Yield:     yield,
 		Ask: func(ctx context.Context, edge string) (map[direct.ID]direct.Status, error) {
 			return statuses.Call(ctx, edge, struct{}{})
 		},

@@ -60,6 +60,8 @@ type Options struct {
 	Log    *slog.Logger
 	// Protocols, if set, read turbines in place of the real OPC UA and Modbus.
 	Protocols map[string]direct.Protocol
+	// Yield, if set, stands in for the wait for a processor by which their readers know that the edge is busy.
+	Yield func()
 	// The size of the machine, against which headquarters admits rules. Zero means the usual one.
 	Cores       int
 	MemoryLimit int64

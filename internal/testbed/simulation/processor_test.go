@@ -12,6 +12,14 @@ import (
 type processor struct {
 	turns   *sched.Scheduler
 	crowded atomic.Int64
+	// waits is how long its readers of turbines find that they wait for it.
+	waits atomic.Int64
+}
+
+func (p *processor) yield() {
+	if wait := p.waits.Load(); wait > 0 {
+		time.Sleep(time.Duration(wait))
+	}
 }
 
 func (p *processor) scheduler() *sched.Scheduler {

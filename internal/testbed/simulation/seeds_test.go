@@ -57,6 +57,8 @@ func playSeed(t *testing.T, seed uint64, allowed []kind) {
 		playLaggingNode(t, seed)
 	case firstOfTurbines, firstOfLastReads:
 		playReading(t, seed)
+	case firstOfBusyReaders:
+		playBusyReaders(t, seed)
 	case firstOfStrangers:
 		playStrangers(t, seed, allowed)
 	case firstOfPaces:

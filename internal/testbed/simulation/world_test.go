@@ -234,7 +234,7 @@ func (w *world) boot(m *machine) {
 			network = tappedNetwork{host, w.onCall}
 		}
 		e, err := edge.Start(edge.Options{
-			Protocols: protocols, Scheduler: m.processor.scheduler(),
+			Protocols: protocols, Scheduler: m.processor.scheduler(), Yield: m.processor.yield,
 			Settings: set, FS: m.disk, Net: network, Ingest: host.Listen(ingestService, anyone), Log: w.log.of(m.name),
 			Dial: func(ctx context.Context, addr string, opts satlink.Options) (satlink.Conn, error) {
 				return w.dialHQ(ctx, m, p, addr, opts)
