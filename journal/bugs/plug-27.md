@@ -14,4 +14,18 @@
 
 **Cost.** An edge that has not heard the gateway before also marks an old change in a write whose heartbeats come newest first.
 
-**Left.** If the gateway moves to another edge within those 3 s, the change stays marked: `TestKnownAChangeJustBeforeAStepBackIsProvedAtAnotherEdgeIsMoved`.
+**A third fix.** All that was in one edge's memory, so a move within those 3 s lost the proof. Heartbeats that hold a new lag now have their edge ask the logs (`field/recall.go`).
+They went back if heartbeats had come on time for later stamps, have ceased to, and had those very stamps too. The same look finds the changes that came meanwhile, for up to 30 s.
+
+It showed a worse case: a change that came after the step and before the next heartbeat kept the old value with no mark, even on one edge. That is now moved too.
+
+| Not chosen | Why |
+|---|---|
+| A note in the ledger as soon as heartbeats go back | It misses a gateway that restarts with its clock set back, and picks another edge |
+| Any change of the last 30 s whose lag fits | A poll repeats an old change, whose age passes through every lag |
+
+`TestAChangeFollowsAStepBackThatAnotherEdgeProves` has the former expected failure among its 12 stories. `TestLateHeartbeatsAtAnotherEdgeAreNoStepBack` has four delays that look alike.
+
+**Its cost.** One write waits for up to two looks in the logs, of 0.5 s in all, each time that such a gateway's heartbeats settle at a lag of over 2 s.
+
+**Left.** Across a move, a step of 2 to 5 s is not told from late heartbeats that counted at their arrival, nor is a twin's from a leg that lags. Those changes stay `order_unknown`.

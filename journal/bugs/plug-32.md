@@ -6,12 +6,18 @@
 
 **Cause.** Each counts from its arrival. A failure was marked as undated only if its write went on to a later sample.
 
-**Fix.** It is also marked if the write goes on to its return, and the edge has had no sign of life from that source (`markHistory`). The value is then `order_unknown` from its own time until they came. Nothing in the input tells when it failed, so rules still use it, as they do any unsure value.
+**A first fix** marked a failure whose own write went on to its return. A backlog of one change to a message still had no mark.
 
-**Still so.** A failure and a return in separate writes count from their arrivals, however close those are.
+**Fix.** The pair is now found on reading, so it may come in two writes, and to two edges (`series.isHurriedBy`). The return must arrive within 2 s, and the source have no signs of life.
+The value is then `order_unknown` from its own time until they came. Nothing in the input tells when it failed, so rules still use it, as they do any unsure value.
 
-**Test.** `TestAFailureAndItsReturnThatNothingDatesLeaveTheValueUnsure`.
+The same mistake was there for a failure whose next write has a later change that is old itself. A read of the failure's time lacks that change, so the edge logs the failure again with its mark (`field/history.go`).
 
-**Cost.** With no signs of life, a live failure that is shorter than a flush gets that mark too. A heartbeat avoids it.
+**Not chosen.** To mark every failure that nothing dates. That needs no 2 s, but would call each good stretch of such a source unsure, for days back.
 
-`TestKnownAFailureAndItsReturnInTwoWritesLeaveTheValueUnsure` shows what is left, as an expected failure.
+**Tests.** `TestAFailureAndItsReturnThatNothingDatesLeaveTheValueUnsure`, and `TestAFailureWhoseBacklogGoesOnInAnotherWriteLeavesTheValueUnsure`, whose first case was the expected failure.
+`TestASampleIsNoRepeatOfOneThatWasOvertaken` sends just this input, and now wants the mark beside the same samples.
+
+**Cost.** With no signs of life, a live failure of under 2 s gets that mark too. A heartbeat avoids it.
+
+**The limit.** A backlog that is so slow that a failure and its return arrive over 2 s apart is the input of a live source. The record calls their times `estimated`, which allows for the gateway's delay.

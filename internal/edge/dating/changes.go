@@ -170,8 +170,8 @@ func (f *follower) followsHeartbeats(s *Sample) bool {
 	return s.Offset > f.own()+Tolerance && slices.ContainsFunc(f.clocks, func(c records.Clock) bool { return c.Offset > 0 && c.Offset == s.Offset && c.At > f.admin.At })
 }
 
-// StepProvedWithin is how soon after a change heartbeats must have proved a step back, for it to follow that.
-const StepProvedWithin = 10 * sample.Second
+// StepProvedWithin is how soon after a change heartbeats must have proved a step back, for it to follow that. Its gateway may change edges meanwhile.
+const StepProvedWithin = 30 * sample.Second
 
 // cameJustBefore reports whether a change fits a step back that was proved just after it came. The clock may be nil.
 func (f *follower) cameJustBefore(s *Sample, c *records.Clock) bool {

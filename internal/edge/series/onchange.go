@@ -47,7 +47,7 @@ func (s *sensor) placed() (*sensor, sample.Spans) {
 	if s = s.withoutSpares(); !s.hasWill {
 		return s, retimed
 	}
-	served := &sensor{value: s.value, vague: s.vague}
+	served := &sensor{value: s.value, vague: s.vague, hurried: s.hurried}
 	placed, moved := s.value.Place(changesOf(s.kept))
 	for _, p := range placed {
 		l := s.kept[p.Index]
@@ -148,7 +148,7 @@ func (g *group) appendChanges(points []sample.Point, sensor int, span sample.Spa
 			}
 		}
 		all.Unknown, all.Doubted = append(all.Unknown, v.Unknown...), append(all.Doubted, v.Doubted...)
-		for _, vague := range s.vague {
+		for _, vague := range s.vagueFor(i, &g.origins) {
 			for _, part := range v.Unknown.Holes(vague.Clip(held)) {
 				v.Unsure = append(v.Unsure, records.Caveat{Span: part, Unsure: records.OrderUnknown, Since: vague.From})
 			}

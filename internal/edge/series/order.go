@@ -1,8 +1,12 @@
 package series
 
 import (
+	"slices"
+	"sort"
+
 	"github.com/windsnap/windsnap/internal/edge/lastvalue"
 	"github.com/windsnap/windsnap/internal/sample"
+	"github.com/windsnap/windsnap/internal/snapshot/records"
 )
 
 // Reports with one time may come in another order than they were given out. A message's own time settles that for a backlog.
@@ -64,4 +68,31 @@ func (r *retiming) unordered() (spans sample.Spans) {
 		spans = spans.Add(span)
 	}
 	return spans
+}
+
+// isHurriedBy reports whether nothing dates a failure, and its return has come as soon after it as a backlog's would.
+func (one *repeat) isHurriedBy(next repeat) bool {
+	_, isDated := one.Sent()
+	isReturn := next.Quality == 0 && next.Farm() == one.Farm()
+	return !isDated && isReturn && one.arrived-one.Farm() > records.OnTime && next.arrived-one.arrived <= records.OnTime
+}
+
+// provesHistory reports whether a failure's edge has logged it again, on seeing that it was a backlog's.
+func (r *retiming) provesHistory(one repeat) bool {
+	near := r.repeats[sort.Search(len(r.repeats), func(i int) bool { return r.repeats[i].at >= one.arrived }):]
+	near = near[:lengthOf(near, func(next *repeat) bool { return next.at-one.arrived <= records.OnTime })]
+	return slices.ContainsFunc(near, func(again repeat) bool {
+		return again.isVague && again.Farm() == one.Farm() && again.says() == one.says()
+	})
+}
+
+// vagueFor returns where a served change may have failed already.
+func (s *sensor) vagueFor(i int, lives *lastvalue.Lives) sample.Spans {
+	if len(s.hurried) == 0 {
+		return s.vague
+	}
+	return s.vague.Union(slices.DeleteFunc(slices.Clone(s.hurried), func(good sample.Span) bool {
+		_, isWatched := lives.Watching(s.kept[i].change(), good.To)
+		return isWatched
+	}))
 }

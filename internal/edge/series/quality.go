@@ -263,7 +263,7 @@ func (s *sensor) retimed() (_ *sensor, moved sample.Spans) {
 		served.kept = append(served.kept, l)
 	}
 	rest := r.dated
-	for _, one := range r.changes {
+	for i, one := range r.changes {
 		for ; len(rest) > 0 && rest[0].Farm() <= one.at; rest = rest[1:] {
 			serve(rest[0])
 		}
@@ -271,8 +271,12 @@ func (s *sensor) retimed() (_ *sensor, moved sample.Spans) {
 		if l.says() == before.says() && l.Time == before.Time {
 			continue
 		}
-		if one.isVague && before.Quality == 0 {
-			served.vague = served.vague.Add(sample.Span{From: before.at(), To: one.at - 1})
+		switch good := (sample.Span{From: before.at(), To: one.at - 1}); {
+		case before.Quality != 0:
+		case one.isVague || r.provesHistory(one):
+			served.vague = served.vague.Add(good)
+		case i+1 < len(r.changes) && one.isHurriedBy(r.changes[i+1]):
+			served.hurried = served.hurried.Add(good)
 		}
 		if one.unread != 0 {
 			served.vague = served.vague.Add(sample.Span{From: one.arrived, To: one.at - 1})
@@ -371,7 +375,7 @@ func (g *group) retimedBy(e *log.Entry, window sample.Span, had int) (span sampl
 			isOwn := one.entry == e.ID
 			isOvertaken := isOwn && slices.ContainsFunc(r.repeats[j+1:], func(later repeat) bool { return later.isNew })
 			switch {
-			case isOvertaken, isOwn && (one.rival != nil || j > 0 && r.repeats[j-1].rival != nil), isOwn && hasChanged && !one.isOfThePresent(): // A change may belong before a sample that lies beyond the window.
+			case isOvertaken, isOwn && one.isVague, isOwn && (one.rival != nil || j > 0 && r.repeats[j-1].rival != nil), isOwn && hasChanged && !one.isOfThePresent(): // A change may belong before a sample that lies beyond the window.
 				return sample.Span{From: e.Span.From, To: sample.Forever}
 			case isOwn && one.unread != 0 && one.isNew, isDated && one.isNew && one.at > window.To:
 				span = span.Hull(sample.Span{From: e.Span.From, To: sample.Forever})

@@ -88,8 +88,8 @@ type sensor struct {
 	// The rest are for one that reports on change.
 	value                lastvalue.Sensor
 	hasWill, hasFailures bool
-	// vague is where a value that is served as good may have failed already.
-	vague sample.Spans
+	// vague is where a value that is served as good may have failed already. So is hurried, unless signs of life would have shown a backlog.
+	vague, hurried sample.Spans
 }
 
 // settle sorts in the samples that were appended, and puts the resends aside.

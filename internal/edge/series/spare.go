@@ -140,7 +140,7 @@ func (s *sensor) withoutSpares() *sensor {
 	if !s.hasRivals {
 		return s
 	}
-	rest := &sensor{period: s.period, value: s.value, hasWill: s.hasWill, vague: s.vague}
+	rest := &sensor{period: s.period, value: s.value, hasWill: s.hasWill, vague: s.vague, hurried: s.hurried}
 	from := 0 // The first after the last spare one.
 	for i := range s.kept {
 		if s.isSpare(i) {

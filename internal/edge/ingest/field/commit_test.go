@@ -52,7 +52,7 @@ func TestASampleIsNoRepeatOfOneThatWasOvertaken(t *testing.T) {
 		if errGood != nil || waitBad() != nil || waitAgain() != nil {
 			s.Fatal("a commit failed")
 		}
-		if got := s.farm.Changes(inlet, s.start-sample.Hour, 2*sample.Hour); got != "0=7 3600=7! 3600=7" {
+		if got := s.farm.Changes(inlet, s.start-sample.Hour, 2*sample.Hour); got != "0=7 3600=7! 3600=7 order_unknown(0-3600)" {
 			s.Error(got)
 		}
 	})

@@ -114,7 +114,7 @@ func (in *Inputs) turbine(id int) *turbine {
 	defer in.mu.Unlock()
 	t := in.turbines[id]
 	if t == nil {
-		t = &turbine{id: id, sink: in.Sink, origins: map[lastvalue.Origin]*origin{}, repeats: map[reporter]repeat{}, repeatsOf: map[sample.KindID]int{}}
+		t = &turbine{id: id, sink: in.Sink, origins: map[lastvalue.Origin]*origin{}, repeats: map[reporter]repeat{}, repeatsOf: map[sample.KindID]int{}, failures: map[reporter]failure{}}
 		t.sent = ingest.NewFieldKinds(in.Sink, id)
 		in.turbines[id] = t
 	}

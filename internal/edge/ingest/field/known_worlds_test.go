@@ -34,29 +34,3 @@ func TestKnownAnUntimedResendCountsOnce(t *testing.T) {
 		}
 	})
 }
-
-func TestKnownAFailureAndItsReturnInTwoWritesLeaveTheValueUnsure(t *testing.T) {
-	withSite(t, func(s *site) {
-		s.keep(s.report(0))
-		s.until(21)
-		s.keep(s.report(sample.Bad))
-		time.Sleep(10 * time.Millisecond)
-		s.keep(s.report(0))
-		s.until(30)
-		s.expectQuality(map[sample.Time]string{10: "good order_unknown"})
-	})
-}
-
-func TestKnownAChangeJustBeforeAStepBackIsProvedAtAnotherEdgeIsMoved(t *testing.T) {
-	withSite(t, func(s *site) {
-		const step = -37 * second
-		s.beat(45, 0)
-		s.keep(at(stop, sample.Now(), 0))
-		s.beat(1, step)
-		s.keep(at(stop, sample.Now()+step, 1))
-		s.edge = 1
-		s.beat(60, step)
-		s.redate()
-		s.expectStop(60, "1")
-	})
-}

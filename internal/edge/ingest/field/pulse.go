@@ -31,6 +31,7 @@ type pulse struct {
 	// undecided has source times that count only if they prove to be a backlog's.
 	undecided []sample.Time
 	early     []earlyChange
+	recalled  sample.Time // The start of the last lag that the logs were asked about.
 
 	// The rest is kept only if they are declared to come oldest first, and no periodic samples show their clock.
 	recent []sample.Time // The source times of the last.
@@ -108,6 +109,9 @@ func (t *turbine) dateBeatsOf(w *Write, p *Part, source uint32, clocks []records
 	last, before := v.beats[len(v.beats)-1], cmp.Or(pulse.newest, v.beats[0])
 	hasHeld := pulse.hear(sample.Span{From: slices.Min(current), To: slices.Max(current)}, came)
 	pulse.fell = last < before-tolerance && !pulse.pause.Has(last)
+	if hasHeld && gateway.signs == "" && pulse.recalled != pulse.since && pulse.lag > records.LastAdminClock(clocks).Offset+tolerance {
+		t.recall(w, p, s.origin(source))
+	}
 	var step stepNote
 	if gateway.signs == "" {
 		step = w.stepOf(t.id, source)

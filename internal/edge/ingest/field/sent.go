@@ -168,38 +168,6 @@ func (t *turbine) keepDelays(p *Part, onChange []sample.KindID, arrived sample.T
 				r.ClearSent()
 			}
 		}
-		markHistory(p.readings[kind], arrived, func(source uint32) bool { return t.hasHadSigns(p, source) })
+		t.markHistory(p, kind, arrived)
 	}
-}
-
-// markHistory marks the failures that nothing dates, though their write goes on to a later sample which is old itself.
-// So it does if that goes on to their return, and no signs of life would show a backlog: they may have lasted for any time.
-func markHistory(changes []series.Reading, arrived sample.Time, hasSigns func(source uint32) bool) {
-	if !slices.ContainsFunc(changes, func(r series.Reading) bool { return r.Quality != 0 }) {
-		return
-	}
-	next, returned := map[uint16]sample.Time{}, map[uint16]sample.Time{}
-	for i := range slices.Backward(changes) {
-		r := &changes[i]
-		if !r.IsGatewaysChange() {
-			continue
-		}
-		_, isDated := r.Sent()
-		if r.Quality != 0 && (!r.IsDelayed(arrived) && next[r.Sensor] > r.Farm() || !isDated && returned[r.Sensor] == r.Farm() && !hasSigns(r.Source)) {
-			r.Traits |= lastvalue.Replayed
-		}
-		if arrived-r.Farm() > records.OnTime {
-			if next[r.Sensor] = max(next[r.Sensor], r.Farm()); r.Quality == 0 {
-				returned[r.Sensor] = r.Farm()
-			}
-		}
-	}
-}
-
-// hasHadSigns reports whether this edge has had any signs of life from a source, or its gateway.
-func (t *turbine) hasHadSigns(p *Part, source uint32) bool {
-	t.mu.Lock()
-	defer t.mu.Unlock()
-	s := signer{turbine: t, p: p}
-	return s.origin(source).sending.heard != 0 || s.origin(0).sending.heard != 0
 }

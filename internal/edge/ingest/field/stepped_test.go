@@ -79,3 +79,55 @@ func TestAChangeInTheWriteOfAStepBackIsMarkedAndThenMoved(t *testing.T) {
 		})
 	}
 }
+
+func TestAChangeFollowsAStepBackThatAnotherEdgeProves(t *testing.T) {
+	for _, step := range []sample.Time{-10 * second, -37 * second, -sample.Hour} {
+		for _, before := range []int{0, 1} { // So many of the heartbeats after the step go to the first edge.
+			for _, away := range []time.Duration{0, 15 * time.Second} {
+				withSite(t, func(s *site) {
+					s.beat(45, 0)
+					s.keep(at(stop, sample.Now(), 0))
+					s.beat(before, step)
+					time.Sleep(500 * time.Millisecond)
+					s.keep(at(stop, sample.Now()+step, 1))
+					if s.edge = 1; away < time.Duration(-step) {
+						time.Sleep(away)
+					}
+					s.beat(60, step)
+					s.redate()
+					if points := s.samples(stop); len(points) != 2 || points[1].Value != 1 || points[1].Offset != -step {
+						s.Errorf("with a step of %v s, %d heartbeats and %v away, the changes are %+v", step.Seconds(), before, away, points)
+					}
+					if away == 0 {
+						s.expectStop(60, "1")
+					}
+				})
+			}
+		}
+	}
+}
+
+func TestLateHeartbeatsAtAnotherEdgeAreNoStepBack(t *testing.T) {
+	const late = -20 * second
+	for name, before := range map[string]func(s *site){
+		"they were always late": func(s *site) { s.beat(45, late) },
+		"they have just begun":  func(s *site) { s.beat(3, late) },
+		"their delay has grown": func(s *site) { s.beat(45, 0); time.Sleep(20 * time.Second) },
+		"they fill a pause":     func(s *site) { s.beat(45, 0); time.Sleep(30 * time.Second); s.beat(10, 0) },
+	} {
+		t.Run(name, func(t *testing.T) {
+			withSite(t, func(s *site) {
+				before(s)
+				s.edge = 1
+				s.beat(1, late)
+				s.keep(at(stop, sample.Now()+late, 1))
+				s.beat(8, late)
+				s.keep(at(stop, sample.Now()+late, 0))
+				s.redate()
+				if points := s.samples(stop); len(points) != 2 || points[0].Offset != 0 || points[1].Offset != 0 {
+					s.Errorf("the changes are %+v", points)
+				}
+			})
+		})
+	}
+}

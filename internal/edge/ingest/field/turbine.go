@@ -28,6 +28,7 @@ type turbine struct {
 	origins   map[lastvalue.Origin]*origin
 	repeats   map[reporter]repeat
 	repeatsOf map[sample.KindID]int // How many of those each kind has.
+	failures  map[reporter]failure
 	clocks    clockWatch
 	sent      ingest.FieldKinds
 	staleCame sample.Time // Of the last changes that were read after a stall.

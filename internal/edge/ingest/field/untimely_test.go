@@ -126,3 +126,40 @@ func TestAFailureAndItsReturnThatNothingDatesLeaveTheValueUnsure(t *testing.T) {
 		})
 	}
 }
+
+func TestAFailureWhoseBacklogGoesOnInAnotherWriteLeavesTheValueUnsure(t *testing.T) {
+	const unsure = "good order_unknown"
+	for name, c := range map[string]struct {
+		pause     time.Duration
+		edge      int
+		changed   sample.Time // Zero for a return.
+		isWatched bool
+		want      string
+	}{
+		"its return":             {10 * time.Millisecond, 0, 0, false, unsure},
+		"at another edge":        {time.Second, 1, 0, false, unsure},
+		"a later change":         {10 * time.Millisecond, 0, 15, false, unsure},
+		"a live return":          {3 * time.Second, 0, 0, false, "good"},
+		"a live change":          {time.Second, 0, 22, false, "good"},
+		"beside live heartbeats": {10 * time.Millisecond, 1, 0, true, "good"},
+	} {
+		t.Run(name, func(t *testing.T) {
+			withSite(t, func(s *site) {
+				s.keep(s.report(0))
+				if c.isWatched {
+					s.beat(21, 0)
+				}
+				s.until(21)
+				s.keep(s.report(sample.Bad))
+				time.Sleep(c.pause)
+				s.edge = c.edge
+				s.keep(at(stop, s.start+c.changed*second, 1-float64(min(1, c.changed))))
+				if c.isWatched {
+					s.beat(9, 0)
+				}
+				s.until(30)
+				s.expectQuality(map[sample.Time]string{10: c.want, 27: "good"})
+			})
+		})
+	}
+}

@@ -165,7 +165,8 @@ func (l *Log) GatherWhole(_ context.Context, q log.Query) ([]log.Entry, bool) {
 	away := l.Away.Load()
 	return slices.DeleteFunc(l.Entries(q.Turbine), func(e log.Entry) bool {
 		mayHold := e.Flags&log.Changes != 0 && e.Span.To <= q.Span.From
-		return !e.Kinds.Meets(q.Kinds) || e.Span.Clip(q.Span).Empty() && !mayHold || away != nil && (*away)(&e)
+		hasCome := q.Arrived && q.Span.Has(e.Arrived)
+		return !e.Kinds.Meets(q.Kinds) || e.Span.Clip(q.Span).Empty() && !mayHold && !hasCome || away != nil && (*away)(&e)
 	}), away == nil
 }
 
