@@ -10,6 +10,13 @@ With milliseconds, both were provisional and named the span. The declared rate s
 
 **Cause.** Rounded times are a second apart however many samples each has.
 
-**Not built.** A second with fewer samples than the one before could end in a hole. But a twin's primary logs a steady value only once, so whole seconds would get holes too, and those would break rules' holds.
+**Fix.** A rounded second ends in a hole if it has two samples fewer than the rate asks, and the sensor has lately kept to that (`series/short.go`). For a slower sensor it takes two fewer than each of its recent seconds.
+A steady value is kept once, so the count adds its leg's repeats.
 
-**Test.** `TestKnownTheOvertakenRestOfARoundedSecondLiesInAHole` and `TestKnownAnAlertNamesTheOvertakenRestOfARoundedSecond`.
+**A wrong guess:** that such holes would break rules' holds. Only a gap of over 3 s does that. A hole makes the alert provisional, and is named in `without`.
+
+**Cost.** A gateway that truly loses two samples of a second now has alerts wait 0.5 s, and stay provisional for a minute, as with milliseconds.
+
+**Left.** One sample too few is what jitter gives. A twin's primary logs a steady value only once, so a twin's second that begins with the last one's value, or has only one, is not counted.
+
+**Tests.** `TestARoundedSecondThatLacksSamplesEndsInAHole`, and `TestAnAlertNamesTheOvertakenRestOfARoundedSecond`, which was an expected failure.

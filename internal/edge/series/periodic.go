@@ -121,7 +121,7 @@ func (s *sensor) gapAfter(i int, period sample.Time) sample.Span {
 	var room [paceSteps]sample.Time
 	steps := s.recentSteps(room[:0], i, period)
 	step := pace(steps, period)
-	if hasNext && follows(&s.kept[i], &s.kept[i+1], steps, step) && !s.mayHideLoss(i, len(steps) > 0, step) {
+	if hasNext && follows(&s.kept[i], &s.kept[i+1], steps, step) && !s.mayHideLoss(i, len(steps) > 0, step) && !s.endsShortSecond(i) {
 		return sample.Span{}
 	}
 	if gap.From = s.kept[i].Farm() + sample.Clearance(step); s.mayGetMore(i) {

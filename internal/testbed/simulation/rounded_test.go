@@ -1,8 +1,11 @@
 package simulation
 
 import (
+	"fmt"
+	"strings"
 	"testing"
 
+	"github.com/windsnap/windsnap/api"
 	"github.com/windsnap/windsnap/internal/base/must"
 	"github.com/windsnap/windsnap/internal/sample"
 	"github.com/windsnap/windsnap/internal/testbed/sim"
@@ -48,4 +51,32 @@ func silentTwin(other secondFeed, length sample.Time) *script {
 // The lagging leg's copies are logged for the count. They are not late samples, and show no life.
 func TestALaggingLegOfRoundedTimesPredatesNothingAndDelaysNoSilence(t *testing.T) {
 	play(t, silentTwin(secondFeed{holds: 8 * second, rounds: true}, minute), nil, nil)
+}
+
+// The wind is high for four seconds, but for half a second whose samples come late.
+func TestAnAlertNamesTheOvertakenRestOfARoundedSecond(t *testing.T) {
+	playHandFedAt(t, 10, false, []string{"read wind speed | alert if above 30 for 3s"}, func(h *handFed) {
+		send := func(at, from, to, speed sample.Time) {
+			var lines []string
+			for n := from; n < to; n++ {
+				lines = append(lines, fmt.Sprintf(`{"time":%d,"value":%d.%02d%d}`, (h.origin/second+at)*1000, speed, at, n))
+			}
+			h.publish("windsnap/1/wind_speed", strings.Join(lines, "\n"), false)
+		}
+		for at := range sample.Time(50) {
+			switch h.sleepUntil((at + 1) * second); at {
+			case 41:
+				send(at, 0, 5, 37)
+			case 40, 42, 43:
+				send(at, 0, 10, 37)
+			default:
+				send(at, 0, 10, 7)
+			}
+		}
+		if alerts := h.list(h.groups[0]); len(alerts) != 1 {
+			h.Errorf("the alerts are %+v", alerts)
+		} else if alerts[0].Standing == api.Confirmed && len(alerts[0].Without) == 0 {
+			h.Errorf("it is confirmed, and names no missing input")
+		}
+	})
 }
