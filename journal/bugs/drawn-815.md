@@ -10,13 +10,20 @@ Only a smaller lag could disprove that. The same stamps came again, in the run t
 **Fix.** Such a first answer falls if its piece follows on from the fast clock's, and a later run has its stamps (`isOfFastRun`).
 Of 60,000 drawn gateways, that mends seeds 815 and 59034. Among the first 26,000, no other has more or fewer misdated samples.
 
-**Open.** Seven of the 60,000 fail as they did before. Each has a fast clock that steps in or near a gap or a backlog. They are sorted by what shows, and not traced further.
+**Seven more** of the 60,000 failed. Each has a fast clock that steps in or near a gap or a backlog.
 
-| Seeds | Samples | What shows |
-|---|---|---|
-| 22196, 23473, 51609 | 10, 1,646, 200 | The clock goes from one error to another in a gap. Some samples get the other one's offset, and are not marked. Those of 23473 look 5 s late in coming |
-| 34524 | 43 | The clock is 7 s fast for 5 s, behind a backlog. Those stamps are kept, and not marked |
-| 53098 | 504 | One piece of a shuffled backlog seems live, and the rest go with it, 8 s late. They are not marked |
-| 37320, 40929 | 16, 54 | They are 4 and 8 s out, and none is vouched for |
+| Seed | Samples | Cause | Fix |
+|---|---|---|---|
+| 23473 | 1,646 | A gap cut a flush short, so its last piece was as late as the run after the step. That passed for a change of delay | A chain's last flush begins no era (`onlyPasses`) |
+| 53098 | 504 | One piece of a shuffled backlog had the lag of the clock put right, which a later chain then kept for it | Not if that chain has the stamps that follow the piece (`onlyPasses`) |
+| 40929 | 54 | The second run's first flush joined the first run across a gap, and the step was put at a later weak link | It goes back to an earlier flush that has the new lag (`firstAsLate`) |
+| 37320 | 16 | A run of one flush between two gaps kept an offset that put it 0.8 s after its arrival | It tries the next clock first (`fit`). It stays marked |
+| 34524 | 43 | A run went 7 s back, and lay on another for only 0.2 s | Those are marked (`markGoneOver`). Nothing shows their offset |
+| 51609 | 200 | Two steps of under 2 s added up in a backlog | They are marked (`markLeadUp`). Nothing shows their offset |
+| 22196 | 10 | The test's fault: it dated a resend without the evidence of its values, which a look always has | The test gives that too |
 
-**Test.** Seeds 815 and 59034 are now always drawn. For what is open, `TestKnownAFastClockThatStepsBesideAGapIsDated`.
+**What failed.** The third and fourth fixes were first wider, and misdated more in seeds 11968 and 4338. Both now ask for a flush of its own.
+
+Before that narrowing, 15 of the 60,000 had fewer misdated samples, and those two had more. Five had more marks.
+
+**Test.** Those seeds are now always drawn, and 22196 is `TestADrawnResendThatIsAsLateAsALaterStepKeepsItsTime`.

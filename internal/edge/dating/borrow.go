@@ -43,6 +43,7 @@ func borrow(runs, led []run, pieces []piece, step sample.Time, terms Terms) []ru
 	for _, r := range rest {
 		l.place(r)
 	}
+	l.markGoneOver(rest)
 	return l.runs
 }
 
@@ -128,9 +129,33 @@ func (l *lender) markOverlaid(r run) {
 		isLater := other.span().From > own.From || other[0].arrived >= r[len(r)-1].arrived
 		return isLater && other.span().Has(own.To) && own.To-other.span().From > Tolerance && r.liesOn(other)
 	})
-	if !endsOnOne || l.isStepUnknown {
+	if endsOnOne && !l.isStepUnknown {
+		r.markUnverified()
+	}
+}
+
+// markGoneOver marks the pieces that one of some runs has gone well back over, and ends on. The clock has stepped back after
+// those, so whatever their stamps lead up to may be of another run.
+func (l *lender) markGoneOver(runs []run) {
+	if l.step > l.period*3/2 { // A piece may then have room for another's samples.
 		return
 	}
+	for _, r := range runs {
+		for _, other := range l.runs {
+			came := slices.IndexFunc(other, func(p *piece) bool { return p.live || p.arrived > r[0].arrived })
+			if came <= 0 || other[came].live || !other[came].afterGap {
+				continue
+			}
+			first, end := other[:came], r[len(r)-1:].under(0)
+			endsOnOne := slices.ContainsFunc(first, func(p *piece) bool { return run{p}.under(0).Clip(end).Len() > l.step/2 })
+			if endsOnOne && r.offset() == first.offset() && first.under(0).To-r[0].first > Tolerance {
+				first.markUnverified()
+			}
+		}
+	}
+}
+
+func (r run) markUnverified() {
 	for _, p := range r {
 		p.unverified = true
 	}
@@ -172,6 +197,11 @@ func (l *lender) add(r run) {
 func (l *lender) fit(r run) (_ sample.Time, found bool) {
 	lag := r.leastLag()
 	offsets, floor := l.offers(r)
+	before, after := l.neighbours(r)
+	isBrief := before != nil && after != nil && r[len(r)-1].arrived-r[0].arrived < likelyAfter
+	if isBrief && after.offset < before.offset && lag < min(before.lag(), before.offset)-steadyWithin {
+		offsets = slices.Insert(offsets, 0, after.offset) // It came sooner than the clock of before would allow.
+	}
 	for _, offset := range offsets {
 		if !InFuture(lag, offset) && r.under(offset).From >= floor && hasRoom(l.filled, r.under(offset)) {
 			return offset, true

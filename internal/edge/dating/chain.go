@@ -305,7 +305,7 @@ func (c *chain) stepBetween(a, b *piece, all []*chain) int {
 		after--
 	}
 	if weak := c.lastWeak(after, latest); weak != 0 || b.offset < a.offset {
-		return cmp.Or(weak, latest)
+		return cmp.Or(c.firstAsLate(after, weak, b), latest)
 	}
 	if at := c.besideSecondRun(a, b, all); after < at && at <= latest {
 		return at
@@ -319,6 +319,17 @@ func (c *chain) stepBetween(a, b *piece, all []*chain) int {
 		}
 	}
 	return longest
+}
+
+// firstAsLate goes back from a weak link to each one before it, after some place, whose pieces came in an earlier flush, with a live one's lag.
+func (c *chain) firstAsLate(after, weak int, live *piece) int {
+	for at := c.lastWeak(after, weak-1); at != 0 && live.arrived-c.pieces[at].arrived <= liveAfter; at = c.lastWeak(after, at-1) {
+		isAFlush := c.pieces[weak].arrived-c.pieces[at].arrived >= likelyAfter
+		if isAFlush && distance(c.pieces[at:weak].leastLag(), live.lag()) <= steadyWithin {
+			weak = at
+		}
+	}
+	return weak
 }
 
 // besideSecondRun returns the first place after a live piece whose stamps another chain has too, if that is as long as the step to a later one. Else it is zero.

@@ -108,7 +108,7 @@ func dateLive(pieces []piece, chains []*chain, step sample.Time, terms Terms) (p
 		// A first answer to a step back stands through a pause or a backlog, unless it is disproved.
 		isLess := func(later *piece) bool { return later.lag() < p.lag()-steadyWithin }
 		stands := s.lasts || needs == likelyAfter && offset > e.last.offset && !slices.ContainsFunc(all, isLess) && !e.isOfFastRun(p)
-		if s.held < needs || s.held < liveAfter && !stands {
+		if s.held < needs || s.held < liveAfter && !stands || isNew && e.onlyPasses(p, offset) {
 			continue
 		}
 		p.live, p.offset, p.chain.lastLive, e.last = true, offset, p, p
@@ -128,6 +128,21 @@ func dateLive(pieces []piece, chains []*chain, step sample.Time, terms Terms) (p
 		back.date()
 	}
 	return proved, showsStep
+}
+
+// onlyPasses reports whether a piece of the last live chain has its new lag by chance, since that is a later chain's.
+// A gap may have cut its flush short. Or its fast clock was put right further on, where that chain has its stamps again.
+func (e *era) onlyPasses(p *piece, offset sample.Time) bool {
+	if e.last == nil || p.chain != e.last.chain || e.last.offset >= 0 {
+		return false
+	}
+	rest := p.chain.pieces[p.place:]
+	if offset == e.last.offset {
+		return rest[len(rest)-1].arrived-p.arrived < likelyAfter
+	}
+	return offset == doubtful && slices.ContainsFunc(e.chains, func(c *chain) bool {
+		return c != p.chain && c.pieces[0].arrived > p.arrived && c.pieces.under(0).Clip(rest.under(0)).Len() > Tolerance && OnTime(c.pieces.leastLag(), 0)
+	})
 }
 
 // isOfFastRun reports whether a piece follows on from a fast clock's, and a run that began after it has its stamps too.

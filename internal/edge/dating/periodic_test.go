@@ -18,7 +18,8 @@ var (
 )
 
 func eachDrawn(check func(seed uint64, g *gateway)) {
-	seeds := []uint64{815, 3634, 4946, 7142, 9239, 9275, 11840, 11968, 12797, 13422, 13860, 15793, 17019, 18612, 18935, 19043, 19912, 20481, 59034, 500147, 1008963, 1010325, 1017392, 2007725, 2009933, 2020495, 3002748, 3003141, 3008411} // Each once failed.
+	seeds := []uint64{815, 3634, 4946, 7142, 9239, 9275, 11840, 11968, 12797, 13422, 13860, 15793, 17019, 18612, 18935, 19043, 19912, 20481,
+		23473, 34524, 37320, 40929, 51609, 53098, 59034, 500147, 1008963, 1010325, 1017392, 2007725, 2009933, 2020495, 3002748, 3003141, 3008411} // Each once failed.
 	for n := range *gateways {
 		seeds = append(seeds, *firstSeed+n)
 	}
@@ -40,6 +41,14 @@ func TestADrawnSampleIsAtItsTrueTimeOrPlainlyLate(t *testing.T) {
 	for _, kind := range slices.Sorted(maps.Keys(drawn)) {
 		t.Logf("%s: %d of %d gateways have a misdated sample", kind, wrong[kind], drawn[kind])
 	}
+}
+
+// The resend is just as late as the clock later steps back. Only its values show what it is.
+func TestADrawnResendThatIsAsLateAsALaterStepKeepsItsTime(t *testing.T) {
+	const seed = 22196
+	g := drawGateway(seed)
+	dateTogether(period, g.samples)
+	wantTrueTimes(t, seed, g)
 }
 
 func wantTrueTimes(t *testing.T, seed uint64, g *gateway) {

@@ -79,6 +79,19 @@ func (c *Course) markBetween(before *piece, loose run, after *piece) {
 		p.unverified = p.unverified || slices.ContainsFunc(offsets, func(offset sample.Time) bool { return mayHave(p, offset) && hasRoom(taken, under(p, offset)) })
 	}
 	loose.markTwins()
+	loose.markLeadUp(before, after)
+}
+
+// markLeadUp takes the loose pieces between two live ones with one offset. If the lag of those has changed, a wrong clock has
+// taken small steps. Another in a gap that leads up to the second may add up to more than Tolerance.
+func (r run) markLeadUp(before, after *piece) {
+	if len(r) == 0 || before == nil || after == nil || after.offset == 0 || after.offset != before.offset {
+		return
+	}
+	gap := after.first - r[len(r)-1].last
+	if gap <= Tolerance && distance(after.chain.pieces.leastLag(), after.offset)+gap > Tolerance+steadyWithin {
+		r[len(r)-1].unverified = true
+	}
 }
 
 // leapsAt returns the offsets of the fast clocks that other sensors have shown, from about a piece's stamps and arrival.
