@@ -9,7 +9,7 @@ With "No wrong answer", what is left concerns only tests, cost or reach. Open on
 | [direct-doubt](direct-doubt.md) | an OPC UA counter was listed as unknown for 43 ms around an edge's cut-off | Open |
 | [slow-hq-failover](slow-hq-failover.md) | pictures took 8 s when one of headquarters' machines failed | Open |
 | [old-port-drain](old-port-drain.md) | a trial that closes a port may pass on what came through it | Mended |
-| [seed-72011202](seed-72011202.md) | switches that a gateway loses with its name are put down to the source or the farm | Open |
+| [seed-72011202](seed-72011202.md) | switches that a gateway loses with its name are put down to the source or the farm | The check was wrong |
 | [shown-again](shown-again.md) | an edge that returns alone from a power cut shows committed alerts as new | Open |
 | [held-silence](held-silence.md) | silences ring for gateways that the farm holds back | Open |
 | [outside-4](outside-4.md) | one slow OPC UA node delays the whole turbine, and raises a false silence | Open |
@@ -34,10 +34,10 @@ With "No wrong answer", what is left concerns only tests, cost or reach. Open on
 | [outside-12](outside-12.md) | at a broker that allows a user one connection, each event took the states offline | Mended in part |
 | [outside-6](outside-6.md) | one turbine with many alerts took all the states offline | Mended in part |
 | [plug-21](plug-21.md) | with fixed aliases, a bridge's move gives samples to the wrong sensor | Mended in part |
-| [plug-23](plug-23.md) | with no rebirth, one edge's restart leaves steady switches unknown for good | Mended in part |
-| [plug-27](plug-27.md) | a change in the same write as a step back leaves the old value with no mark | Mended in part |
+| [plug-23](plug-23.md) | with no rebirth, one edge's restart leaves steady switches unknown for good | Mended, but for two worlds |
+| [plug-27](plug-27.md) | a change in the same write as a step back leaves the old value with no mark | Mended |
 | [plug-29](plug-29.md) | a Sparkplug clock that is put right just after the first birth loses data | Mended in part |
-| [plug-32](plug-32.md) | a failure in a backlog shrinks to an instant, with no mark | Mended in part |
+| [plug-32](plug-32.md) | a failure in a backlog shrinks to an instant, with no mark | Mended |
 | [sec-2](sec-2.md) | an admin whom a disk image revived could keep their access | Mended in part |
 | [sec-4](sec-4.md) | mail with no password went to any server, with any certificate or none | Mended in part |
 | [stage-1](stage-1.md) | work on the past costs many times what it should | Mended in part |
@@ -53,7 +53,7 @@ With "No wrong answer", what is left concerns only tests, cost or reach. Open on
 | [seed-91001610](seed-91001610.md) | alerts resume just late after a blackout in which two edges have failed | Open |
 | [rare-words](rare-words.md) | a search for a rare word passes over every note | Open |
 | [stale-without](stale-without.md) | a confirmed alert names input as missing that the farm has | Mended in part |
-| [drawn-815](drawn-815.md) | a fast clock's samples are misdated near its step | Mended in part |
+| [drawn-815](drawn-815.md) | a fast clock's samples are misdated near its step | Mended |
 | [starved-step](starved-step.md) | a clock's step back on starved edges is dated late | Open |
 | [rounded-slow](rounded-slow.md) | samples with rounded times are doubled, marked or left out | Mended, but for a limit |
 | [twin-old-copy](twin-old-copy.md) | a twin's old copies hide a silence | Mended in part |
@@ -70,7 +70,7 @@ With "No wrong answer", what is left concerns only tests, cost or reach. Open on
 | [history-before-birth](history-before-birth.md) | a Sparkplug birth is held against a value that history has replaced | Mended |
 | [empty-end](empty-end.md) | an edge crashes as it stands in for an end with no sample | Mended |
 | [stale-tally](stale-tally.md) | health counts a message as parked that has been read | Mended |
-| [rounded-overtaken](rounded-overtaken.md) | the rest of a rounded second leaves no hole if the next overtakes it | Open |
+| [rounded-overtaken](rounded-overtaken.md) | the rest of a rounded second leaves no hole if the next overtakes it | Mended |
 | [rounded-twice](rounded-twice.md) | a twin's rounded samples count twice after a step back | Mended |
 | [seed-91000186](seed-91000186.md) | a birth's sample counts twice after a step back | Mended |
 | [slow-return](slow-return.md) | after a short blackout, an alert is raised only when slow disks recover | Open |
@@ -129,7 +129,7 @@ With "No wrong answer", what is left concerns only tests, cost or reach. Open on
 | [K59](K59.md) | on an edge that is alone, a gateway that waits for its answer gets no alerts | No fix is possible |
 | [wrench-2](wrench-2.md) | a station that 0.4.0 put on feeder 1 stays there | No fix is possible |
 | [caveat-50](caveat-50.md) | If a farm's only edge is put back from a disk image, an alert that is raised again has another snapshot id there than at HQ | No fix is possible |
-| [office-20](office-20.md) | requests that came together passed the limit of 20 snapshots by hand | No fix is possible |
+| [office-20](office-20.md) | requests that came together passed the limit of 20 snapshots by hand | Mended |
 | [cable-7](cable-7.md) | a bridge's move makes Sparkplug switches unknown, though nothing is lost | No fix is possible |
 | [seed-71850548](seed-71850548.md) | a true alert is withdrawn when two wrong clocks shut its gate | No fix is possible |
 | [bridge-undeclared](bridge-undeclared.md) | an undeclared bridge's queued value is acknowledged and dropped | Mended |

@@ -13,4 +13,4 @@
 **That was not all.** Requests at different machines in one moment could each take the last place. HQ's count is now a condition of its batch, and a farm's ledger counts as it applies the request. `TestRequestsAtSeveralMachinesKeepToTheLimit` shows both.
 
 **No fix is possible across the link.** The manual lets either end take requests while the link is down, and each then has the same input whether the other has taken 20 or none. To share the places out would refuse requests that are within the limit. So each end keeps to it, and a farm has 40 at worst, all of which are saved.
-`TestKnownTheLimitByHandHoldsWithTheLinkDown` plays all three cases, and is expected to fail.
+The manual states the limit as 20 at each end, so it is no known issue. `TestEachEndKeepsToTheLimitByHandWithTheLinkDown` plays all three cases.

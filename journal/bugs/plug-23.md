@@ -18,6 +18,11 @@ An independent test of the fix found that a device which is born again in a move
 
 **A second fix.** With no birth there is no `bdSeq`, so one in 256 of the moves that lose messages passed for whole. Numbers now follow on only if the first message's stamp leaves no hole of 16 times the node's longest recent pause (`field.LeavesAHole`). The stories "move that loses a round" and "long move" of that test show both sides, and the first failed before.
 
-**Left.** A node that is mostly quiet, and loses just 256 messages in a burst, gives the same input as one that sent none.
+**Two worlds.** A bridge takes 3 s to move. In one world the node sends nothing meanwhile. In the other it sends just 256 messages, one of them a change, and the bridge drops them all.
+The farm gets the same bytes at the same times, since `seq` has 8 bits. "fixed, birth, move" of that test plays the first, and `TestKnownAQuietNodesMoveThatLosesARoundIsSeen` the second, as an expected failure.
 
-`TestKnownAQuietNodesMoveThatLosesARoundIsSeen` shows what is left, as an expected failure.
+| Weighed | Why not |
+|---|---|
+| Mark each value as unsure after a move with no birth | A bridge's full queue can drop 256 with no move, so the mark would have to be on every relayed value, always |
+| MQTT's packet identifiers | A bridge may choose any, and all its nodes share them |
+| A declaration of the node's highest rate | No site can promise that a trip brings no burst |

@@ -13,5 +13,10 @@ With no such name it is another gateway, and the switch is unknown until that re
 
 **Test.** The seed.
 
-**Open again.** That change of the seeds hid the old world, which those from 70,000,000 now play. Of seven listed seeds, three fail in it: 70011198, 70011202 and 70700138.
-In each a record lists the switch as `source_silent` or `farm_down` for a time in which it was steady, of up to 40 s. The manual says that it is unknown then, but those reasons don't say why. Whether the farm or the seeds' arithmetic should change was not settled.
+**The old world again.** That change of the seeds hid the old world, which those from 70,000,000 now play. Of seven listed seeds, three failed in it: 70011198, 70011202 and 70700138.
+In each a record lists the switch as `source_silent` or `farm_down` for up to 40 s in which it was steady. In the first, a gated alert is not raised in that time, and its successor names the span in `without`.
+
+**The check was wrong.** It took both names for one gateway. The manual says that they are two, and that the first's values become unknown. The gateway that had reported the switch was indeed silent, and nothing says that the other reads it.
+The seeds' arithmetic now notes under which name each sample went (`disowned`). A switch is unknown just where its own name has paused for over 3 s while the other was heard. Rules must do without it there, and only there may a record list it.
+
+Seed 70700138 also showed that the check of `recomputed_value` took a switch's last change for its value, though the record lists it as unknown since before the window. It now wants no value there.

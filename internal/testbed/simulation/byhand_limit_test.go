@@ -31,8 +31,8 @@ func wantLimitKept(t *testing.T, s *script, groups ...int) {
 			})
 		}
 	}, func(r *run) {
-		if taken.Load() != 20 {
-			r.Errorf("%d snapshots by hand were taken, against a limit of 20", taken.Load())
+		if int(taken.Load()) != 20*len(groups) {
+			r.Errorf("%d snapshots by hand were taken, against a limit of 20 at each end", taken.Load())
 		}
 	})
 }
@@ -42,5 +42,13 @@ func TestRequestsAtSeveralMachinesKeepToTheLimit(t *testing.T) {
 		s := small(rawLimit)
 		s.hq = 3
 		t.Run(fmt.Sprint(group), func(t *testing.T) { wantLimitKept(t, s, group) })
+	}
+}
+
+func TestEachEndKeepsToTheLimitByHandWithTheLinkDown(t *testing.T) {
+	for _, groups := range [][]int{{0}, {1}, {0, 1}} {
+		s := small(rawLimit)
+		s.add(away(linkDown, 0, 2_000, 30_000))
+		t.Run(fmt.Sprint(groups), func(t *testing.T) { wantLimitKept(t, s, groups...) })
 	}
 }

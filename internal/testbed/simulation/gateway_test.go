@@ -124,6 +124,7 @@ type gateway struct {
 	dawdle        func()
 	tokens        [2]string
 	hasNewToken   bool
+	isStranger    bool
 
 	boot   uint32
 	booted sample.Time

@@ -107,13 +107,13 @@ func (o *offline) points(s *sensor) (points []oracle.Point) {
 		points, last = append(points, oracle.Point{Time: at, Value: x.good()}), x
 	}
 	if s.kind.OnChange && s.gateway.protocol != batch {
-		return o.restated(s.gateway, points)
+		return o.restated(s.gateway, points, s.disowned(o.timeOf))
 	}
 	return points
 }
 
 // restated repeats a field gateway's change on each whole second, as the farm does, until the next or until the gateway stops.
-func (o *offline) restated(g *gateway, changes []oracle.Point) (points []oracle.Point) {
+func (o *offline) restated(g *gateway, changes []oracle.Point, disowned sample.Spans) (points []oracle.Point) {
 	stopped := g.seenToStop()
 	if !o.truly && g.isDatedByFarm() {
 		stopped = g.asDated(stopped)
@@ -127,6 +127,9 @@ func (o *offline) restated(g *gateway, changes []oracle.Point) (points []oracle.
 		}
 		points = append(points, p)
 		for t := p.Time + second - p.Time%second; t < until; t += second {
+			if disowned.Meets(instant(t)) {
+				continue
+			}
 			if !stopped.Meets(sample.Span{From: p.Time, To: t}) || goesOn && !stopped.Meets(instant(t)) {
 				points = append(points, oracle.Point{Time: t, Value: p.Value})
 			}

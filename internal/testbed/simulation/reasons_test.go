@@ -164,7 +164,7 @@ func (a *audit) untrueOfTheSource(reason string, s *sensor, span sample.Span) st
 		if reason == "source_silent" && g.leapt().Covers(span) {
 			return ""
 		}
-		if g.wasInDoubt(span) {
+		if g.wasInDoubt(span) || reason == "source_silent" && s.disowned(func(x *reading) sample.Time { return x.at }).Covers(span) {
 			return ""
 		}
 		stopped := g.during(sim.Reboot, sim.Silence, sim.Death)

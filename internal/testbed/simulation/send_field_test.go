@@ -162,6 +162,9 @@ func (f *fieldSender) try(ctx context.Context, w wire, addr string, message []*r
 	f.mu.Lock()
 	f.posting = message
 	f.mu.Unlock()
+	if f.isStranger {
+		f.run.sent.note(message, func(x *reading) { x.byStranger = true })
+	}
 	acked, err := w.post(attempt, addr, message)
 	if f.untimed {
 		f.noteArrival(message, began)
@@ -204,14 +207,16 @@ func (f *fieldSender) connect(ctx context.Context, addr, service string) (net.Co
 	return timedConn{secure, f, conn.(scriptedConn).Conn.(memnet.Watched)}, nil
 }
 
-// moments splits a message where the time or the quality changes.
+// moments splits a message where the time or the quality changes, or a sensor comes again.
 func moments(message []*reading) (all [][]*reading) {
 	for len(message) > 0 {
-		first := message[0]
-		n := slices.IndexFunc(message[1:], func(x *reading) bool {
-			return x.stamp != first.stamp || x.quality != first.quality || x.sensor == first.sensor
-		}) + 1
-		if n == 0 {
+		first, has := message[0], map[*sensor]bool{}
+		n := slices.IndexFunc(message, func(x *reading) bool {
+			isAgain := has[x.sensor]
+			has[x.sensor] = true
+			return x.stamp != first.stamp || x.quality != first.quality || isAgain
+		})
+		if n < 0 {
 			n = len(message)
 		}
 		all, message = append(all, message[:n]), message[n:]

@@ -46,6 +46,8 @@ type reading struct {
 	quality uint8
 	// shown says that some record has it, so that it was kept even if it was never acknowledged.
 	shown bool
+	// byStranger says that it was sent with credentials that name no gateway, and so as another's.
+	byStranger bool
 	// boot counts the gateway's starts, and seq the sensor's samples since then, lost ones included.
 	boot uint32
 	seq  uint64
