@@ -48,6 +48,8 @@ type doubt struct {
 	begun []sample.Time
 	// left is when each of the uncovered ones went down, or sample.Forever if the ledger has not seen that.
 	left []sample.Time
+	// quorumAway is up to when those that have not answered were a quorum at work, or zero.
+	quorumAway sample.Time
 	// lostThrough and wholeAt are the census's.
 	lostThrough, wholeAt sample.Time
 	// unpaired is up to when a log's loss may be of the last copy: the other's disk has gone since, or there was none.
@@ -72,6 +74,7 @@ func doubtOf(table *route.Table, disks map[string]disk) doubt {
 	if census.Sole != "" && !soleStays {
 		d.begun = append(d.begun, d.begun...)
 	}
+	var silent []sample.Time
 	isOnly := len(table.View.Edges) == 1 && len(d.begun) == 0
 	for edge, member := range table.View.Edges {
 		weight := 1
@@ -79,6 +82,9 @@ func doubtOf(table *route.Table, disks map[string]disk) doubt {
 			weight = copies
 		}
 		disk, answered := disks[edge]
+		if !answered {
+			silent = append(silent, leftAt(member))
+		}
 		d.unpaired = max(d.unpaired, table.Since[edge], disk.Born)
 		if weight == copies {
 			d.unpaired = sample.Forever
@@ -93,6 +99,10 @@ func doubtOf(table *route.Table, disks map[string]disk) doubt {
 		case isNew(table, edge, disk):
 			d.begun = append(d.begun, slices.Repeat([]sample.Time{disk.Born}, weight)...)
 		}
+	}
+	if quorum := len(table.View.Edges)/2 + 1; len(silent) >= quorum {
+		slices.Sort(silent)
+		d.quorumAway = silent[len(silent)-quorum]
 	}
 	slices.Sort(d.begun)
 	d.unpairedDamage = d.unpaired
@@ -122,6 +132,9 @@ func retiredSince(table *route.Table) []sample.Time {
 
 // Blind reports whether every copy of an entry may be on edges that are away.
 func (d *doubt) Blind() bool { return d.away >= copies }
+
+// BypassedThrough returns the time up to which an entry that went round its standby may be on none of the logs that have answered, or zero.
+func (d *doubt) BypassedThrough() sample.Time { return d.quorumAway }
 
 // LostThrough returns the time up to which every copy of an entry may be gone, whichever edges return, or zero.
 func (d *doubt) LostThrough() sample.Time { return d.lostThrough }

@@ -92,7 +92,7 @@ func (k *Keeper) Bypass(ctx context.Context, turbine int, kinds sample.Kinds) {
 	for _, number := range slices.Sorted(maps.Keys(found)) {
 		t := found[number]
 		copies = append(copies, t.appendCopy(nil, number))
-		// A standby vouches for having had every entry. It can't take over without a quorum, so it finds one that is on a quorum's disks.
+		// A standby vouches for having had every entry. It does so only if under a quorum of the logs are away, so it finds one that is on a quorum's disks.
 		if table := k.table.Load(); laneOf(table, &t.entry).Standby != k.Self {
 			disks = len(table.View.Edges) / 2
 		}

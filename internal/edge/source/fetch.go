@@ -112,6 +112,7 @@ func (c *channel) entriesIn(ctx context.Context, wider, span sample.Span, arrive
 func (c *channel) ask(ctx context.Context, query log.Query, span sample.Span) *found {
 	c.lock()
 	elsewhere, lost, whole := c.elsewhere.Meets(query.Span), c.table.Census.LostThrough, c.table.Census.WholeAt
+	isRightful := c.table.LaneOf(c.group).Rightful == c.Self
 	c.unlock()
 	if !elsewhere {
 		if local := c.Keeper.LocalInTurn(ctx, query); len(local.Lost) == 0 {
@@ -122,7 +123,8 @@ func (c *channel) ask(ctx context.Context, query log.Query, span sample.Span) *f
 		had := &found{Gathered: c.Keeper.Gather(ctx, query)}
 		had.NoteLost(lost)
 		had.NoteWhole(whole)
-		if had.restsOn(c.shape, span) >= c.heldFrom {
+		// With no quorum it can do no better, and all that it gives is judged again.
+		if from := had.restsOn(c.shape, span); from >= c.heldFrom && (!isRightful || from >= had.BypassedThrough()) {
 			had.Vouch()
 		}
 		if c.shape.OnChange {

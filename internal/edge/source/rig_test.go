@@ -54,7 +54,9 @@ type seenMark struct {
 	behind sample.Time
 }
 
-func story(t *testing.T, play func(f *farm)) {
+func story(t *testing.T, play func(f *farm)) { storyOf(t, edges, play) }
+
+func storyOf(t *testing.T, edges []string, play func(f *farm)) {
 	synctest.Test(t, func(t *testing.T) {
 		f := &farm{
 			Ledger: edgetest.NewLedger(1, edges...), t: t, t0: sample.Now(),
