@@ -77,3 +77,39 @@ func TestALiveFirstGatewayGetsToItsBacklogAtEdgesThatHaveJustStarted(t *testing.
 		})
 	}
 }
+
+// Its stamps don't show that it waits, since its clock is fast. And for some time after its return its own machine is too busy for a backlog.
+func TestALiveFirstGatewayGetsToItsBacklogWheneverItHasTimeForThat(t *testing.T) {
+	const every, making, ahead = 100 * sample.Millisecond, 60 * time.Millisecond, sample.Second
+	for _, outage := range []sample.Time{6 * sample.Second, sample.Minute} {
+		for _, busyFor := range []sample.Time{0, 41 * sample.Second} {
+			for phase := time.Duration(0); phase < 25*time.Millisecond; phase += 9 * time.Millisecond {
+				story(t, func(f *farm) {
+					time.Sleep(phase)
+					<-f.sendField(1, -ahead)
+					kept := sample.Now()
+					time.Sleep(time.Duration(outage))
+					back := sample.Now()
+					for sent := back - every; kept < back && sample.Now() < back+busyFor+10*sample.Second+outage/2; {
+						through, isBusy := sample.Now()-(sample.Now()-back)%every, sample.Now() < back+busyFor
+						switch {
+						case through > sent:
+							sent = through
+						case isBusy:
+							time.Sleep(time.Until((sent + every).UTC()))
+							continue
+						default:
+							kept += 500 * sample.Millisecond
+							through = kept
+						}
+						time.Sleep(making)
+						<-f.sendField(1, sample.Now()-through-ahead)
+					}
+					if kept < back {
+						t.Errorf("busy for %v s at a phase of %v, it still has %v s of %v to send", busyFor.Seconds(), phase, (back - kept).Seconds(), outage.Seconds())
+					}
+				})
+			}
+		}
+	}
+}

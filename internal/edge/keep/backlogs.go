@@ -20,7 +20,7 @@ type laneID struct {
 type backlogs struct {
 	mu      sync.Mutex
 	arrived map[laneID]sample.Time // Each one's last old entry.
-	asides  map[laneID]aside
+	hurries map[laneID]hurry
 }
 
 // gains takes an entry, and reports whether it is of a backlog that comes at least twice as fast as it was made.
@@ -38,56 +38,32 @@ func (b *backlogs) gains(lane laneID, e *log.Entry) bool {
 	return 0 <= since && 2*since < e.Span.Len()
 }
 
-// A gateway that sends live samples first gets to its backlog only while it waits for no answer. So those are not left to the next step.
-// While it is getting to it, its live samples' round trips are part of the backlog's, and have a processor too.
+// A gateway that sends live samples first gets to its backlog only while it waits for no answer, and until then nothing shows that it has one.
+// So every gateway is answered at once now and then. One that uses the time for old samples goes on being answered so.
 
 const (
-	// Live samples that leap over leastAside may have a backlog behind them. It is expected for asideBeginsWithin.
-	leastAside, asideBeginsWithin = 5 * sample.Second, 30 * sample.Second
-	// Once that has begun, it is expected for asideLasts after each part, until it reaches them. One whose end is unknown is for leastAside.
-	asideLasts = 10 * sample.Minute
-	// It is under way for so long after each part.
-	asideGoesOn = 3 * sample.Second
+	// All have that chance for chanceLasts in each chanceEvery, and so has one that is back after leastAway.
+	chanceEvery, chanceLasts, leastAway = 10 * sample.Second, 300 * sample.Millisecond, 5 * sample.Second
+	hurriedFor                          = 3 * sample.Second
 )
 
-// aside is what a lane's field gateway may have set aside.
-type aside struct {
-	reached sample.Time
-	// gap is the last that its live samples have leapt, unless that is filled. At first it is all time before this edge heard the lane.
-	gap           sample.Span
-	until, goesOn sample.Time
-}
+// hurry is when a lane's field gateways last sent anything, and until when they are answered at once.
+type hurry struct{ heard, until sample.Time }
 
-// waitsBehind takes an entry, and reports whether a backlog may be waiting for its answer, and whether one is under way.
-func (b *backlogs) waitsBehind(lane laneID, e *log.Entry) (may, does bool) {
+// mayWaitBehind takes an entry, and reports whether a backlog may be waiting for its answer.
+func (b *backlogs) mayWaitBehind(lane laneID, e *log.Entry) bool {
 	if !isFromField(e) {
-		return false, false
+		return false
 	}
 	b.mu.Lock()
 	defer b.mu.Unlock()
-	if b.asides == nil {
-		b.asides = map[laneID]aside{}
+	if b.hurries == nil {
+		b.hurries = map[laneID]hurry{}
 	}
-	a := b.asides[lane]
-	switch isLive := e.Arrived-e.Span.To <= longestLive; {
-	case e.Flags != 0:
-	case isLive && a.reached == 0:
-		a.gap = sample.Span{To: e.Span.From}
-	case isLive && e.Span.From-a.reached > leastAside:
-		a.gap, a.until = sample.Span{From: a.reached, To: e.Span.From}, max(a.until, e.Arrived+asideBeginsWithin)
-	case isLive || e.Arrived-a.reached > longestLive: // It does not come between live ones.
-	case a.gap.Has(e.Span.To) && e.Span.To < a.gap.To-longestLive:
-		if a.until, a.goesOn = e.Arrived+asideLasts, e.Arrived+asideGoesOn; a.gap.From == 0 { // It may end anywhere.
-			a.until = e.Arrived + asideBeginsWithin
-		}
-	case e.Span.To > a.gap.From && !a.gap.Empty():
-		a.gap, a.until, a.goesOn = sample.Span{}, e.Arrived+leastAside, 0
-	default:
-		a.until = max(a.until, e.Arrived+leastAside)
+	h, isKnown := b.hurries[lane]
+	if isKnown && e.Arrived-h.heard > leastAway || e.Flags == 0 && e.Arrived-e.Span.To > longestLive {
+		h.until = e.Arrived + hurriedFor
 	}
-	if e.Flags == 0 {
-		a.reached = max(a.reached, min(e.Span.To, e.Arrived))
-	}
-	b.asides[lane] = a
-	return e.Arrived < a.until, e.Arrived < a.goesOn
+	b.hurries[lane] = hurry{e.Arrived, h.until}
+	return e.Arrived < h.until || e.Arrived%chanceEvery < chanceLasts
 }

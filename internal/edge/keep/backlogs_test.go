@@ -33,26 +33,3 @@ func TestOnlyABacklogThatGainsOnTheClockIsCatchingUp(t *testing.T) {
 		}
 	}
 }
-
-func TestLiveEntriesHaveAProcessorOnlyWhileABacklogComesBetweenThem(t *testing.T) {
-	const every = 100 * sample.Millisecond
-	for name, c := range map[string]struct {
-		first, step sample.Time // Of the old entries, which come once a second.
-		through     int         // The second by which that has ended.
-	}{
-		"a backlog from before this edge heard the lane": {-sample.Minute, 5 * sample.Second, 12},
-		"a second gateway that is steadily late":         {-10 * sample.Second, sample.Second, 9},
-	} {
-		var b backlogs
-		for n := range 300 {
-			now := sample.Hour + sample.Time(n)*every
-			_, does := b.waitsBehind(laneID{}, &log.Entry{Form: log.Field, Span: sample.Span{From: now - every, To: now}, Arrived: now})
-			if want := n > 0 && n < 10*(c.through-2); does != want && (want || n > 10*c.through) {
-				t.Fatalf("%s: the live entry after %v s has one: %t", name, (now - sample.Hour).Seconds(), does)
-			}
-			if old := sample.Hour + c.first + sample.Time(n/10)*c.step; n%10 == 0 && old < now {
-				b.waitsBehind(laneID{}, &log.Entry{Form: log.Field, Span: sample.Span{From: old - every, To: old}, Arrived: now})
-			}
-		}
-	}
-}

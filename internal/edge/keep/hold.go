@@ -103,14 +103,10 @@ func (k *Keeper) hold(e *log.Entry, from sender, copyOf *origin, p patience) boo
 		return false
 	}
 	lane := laneID{e.Turbine, laneOf(table, e).Kinds}
-	var mayWait, waits bool
-	if p != unawaited {
-		mayWait, waits = k.backlogs.waitsBehind(lane, e)
-	}
-	if k.backlogs.gains(lane, e) || waits {
+	if k.backlogs.gains(lane, e) {
 		k.Scheduler.Reserve(lane)
 	}
-	if mayWait {
+	if p != unawaited && k.backlogs.mayWaitBehind(lane, e) {
 		pace = mesh.Now
 	}
 	if e.Flags&log.Carry != 0 && from.edge != k.Self && !isFromPrimary(laneOf(table, e), copyOf) {
