@@ -44,9 +44,7 @@ func (c *channel) rouseBeyond(g *guard, values stage.Range) {
 	}
 }
 
-func (g *guard) narrow(to stage.Range) {
-	g.safe = stage.Range{Low: max(g.safe.Low, to.Low), High: min(g.safe.High, to.High)}
-}
+func (g *guard) narrow(to stage.Range) { g.safe = g.safe.Clip(to) }
 
 func (g *guard) note(next spanRange, keep sample.Time) {
 	if n := len(g.ranges); n > 0 && g.ranges[n-1].Span.Hull(next.Span).Len() <= chunkLength {

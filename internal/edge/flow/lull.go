@@ -1,12 +1,15 @@
 package flow
 
 import (
+	"sync"
+
 	"github.com/windsnap/windsnap/internal/edge/series"
 	"github.com/windsnap/windsnap/internal/rule/stage"
 	"github.com/windsnap/windsnap/internal/sample"
 )
 
 // A task that rests or dozes needs no push that could not wake it, so a source stage on its own edge may gather those (edge/source/lull.go).
+// Nor does one that is catching up, but for a value that would make it suspect. Otherwise live samples would cost the more, the more tasks were behind.
 
 // dozeMargin is how long before a "for" could run out a dozing task has its pushes as they come.
 const dozeMargin = sample.Second
@@ -34,16 +37,23 @@ func (c *channel) narrow(lull *series.Lull) bool {
 		readers = c.readers
 	}
 	c.isLulled = true // Before it looks at the tasks, which may change at any time.
+	lately := sync.OnceValue(func() stage.Range { return c.whole.valuesSince(0) })
 	for _, r := range readers {
-		if r.guard == &c.whole {
+		switch t := r.task; {
+		case r.guard == &c.whole:
 			isGuarded = true
-		} else if lull.Until = min(lull.Until, sample.Time(r.task.dozesThrough.Load())-dozeMargin); lull.Until <= c.head {
-			c.isLulled = false
-			return false
+		case t.isCatchingUp.Load() && (t.calm == nil || !r.tests):
+		case t.isCatchingUp.Load() && t.calm.Holds(lately()):
+			lull.Values = lull.Values.Clip(lately())
+		default:
+			if lull.Until = min(lull.Until, sample.Time(t.dozesThrough.Load())-dozeMargin); lull.Until <= c.head {
+				c.isLulled = false
+				return false
+			}
 		}
 	}
 	if isGuarded {
-		lull.Values = c.whole.safe
+		lull.Values = lull.Values.Clip(c.whole.safe)
 	}
 	return true
 }
@@ -58,9 +68,19 @@ func (c *channel) endLull(g sample.Group) {
 
 // doze notes how far the task can have nothing to say, whatever its input, or zero. It needs t.mu held.
 func (t *task) doze(through sample.Time) {
-	if was := t.dozesThrough.Swap(int64(through)); int64(through) >= was {
-		return
+	if was := t.dozesThrough.Swap(int64(through)); int64(through) < was {
+		t.endLulls()
 	}
+}
+
+// setFetching notes whether the task is catching up. It needs t.mu held.
+func (t *task) setFetching(is bool) {
+	if t.fetching = is; t.isCatchingUp.Swap(is) && !is && t.isReading {
+		t.endLulls()
+	}
+}
+
+func (t *task) endLulls() {
 	for i := range t.channels {
 		c := t.channels[i].channel
 		c.mu.Lock()

@@ -77,3 +77,22 @@ func TestANewRuleEndsALull(t *testing.T) {
 		}
 	})
 }
+
+func TestATaskThatCatchesUpDoesWithoutAllButAValueThatWouldHurryIt(t *testing.T) {
+	for rule, isHurried := range map[string]bool{hot: true, "read nacelle temp | alert if it is 100": false} {
+		story(t, rule, func(f *farm) {
+			f.runUntil(59)
+			f.stop()
+			f.inject(faults{noFetches: true})
+			f.start()
+			ends := f.countEnds(1)
+			if f.runUntil(65); !f.isLulledBy(1, 20) || f.isLulledBy(1, 100) == isHurried {
+				t.Errorf("%s: while it catches up, its lull is %+v", rule, f.runner.Lull(nacelle(1)))
+			}
+			f.inject(faults{})
+			if f.runUntil(66); ends.Load() != 1 {
+				t.Errorf("%s: once it has caught up, %d were ended", rule, ends.Load())
+			}
+		})
+	}
+}

@@ -46,7 +46,7 @@ func (r *Runner) beginCatchUp(t *task) (work func()) {
 	if t.fetching || t.stopped || t.front == nil || t.rest != nil || !t.behind() {
 		return nil
 	}
-	t.fetching = true
+	t.setFetching(true)
 	c := &catching{asked: sample.Now(), step: strideOf(t.rate)}
 	r.rideWithFront(t, c)
 	return func() {
@@ -85,7 +85,7 @@ func (t *task) behind() bool {
 func (r *Runner) catchUpOnce(t *task, c *catching) bool {
 	t.mu.Lock()
 	front := t.front
-	t.fetching = !t.stopped && front != nil && r.ctx.Err() == nil && !r.stalls.has(t) && t.behind()
+	t.setFetching(!t.stopped && front != nil && r.ctx.Err() == nil && !r.stalls.has(t) && t.behind())
 	if !t.fetching {
 		c.leave(t)
 		t.mu.Unlock()

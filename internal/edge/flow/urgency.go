@@ -27,6 +27,8 @@ type urgency struct {
 	suspectUntil sample.Time
 	// isGlimpsed says that Glimpse has seen such a sign. That needs no mutex.
 	isGlimpsed atomic.Bool
+	// isCatchingUp is its fetching, for its channels.
+	isCatchingUp atomic.Bool
 	// Until ruleAlertedUntil it has half of that head start, since its rule has lately alerted on some turbine.
 	ruleAlertedUntil sample.Time
 	// hurry gives its head start to a catch-up's step that has none, and hurryReview to a review's. They are nil at other times.

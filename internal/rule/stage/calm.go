@@ -26,6 +26,9 @@ func ValuesOf(run *sample.Run) Range {
 // Hull returns the range of both one's values and the other's.
 func (r Range) Hull(o Range) Range { return Range{min(r.Low, o.Low), max(r.High, o.High)} }
 
+// Clip returns the part of it that lies within another.
+func (r Range) Clip(o Range) Range { return Range{max(r.Low, o.Low), min(r.High, o.High)} }
+
 // With returns the range that also has a sample's value, if that is known.
 func (r Range) With(value float64, quality sample.Quality) Range {
 	if r.Low <= value && value <= r.High || !known(finite(value)) || quality&(sample.Bad|sample.Uncertain) != 0 {
