@@ -1109,6 +1109,7 @@ With "No wrong answer", what is left concerns only tests, cost or reach. Open on
 | [overtaken-flush](overtaken-flush.md) | a step far back within one flush passes for a backlog | Mended |
 | [outside-9](outside-9.md) | an empty file took away all of a farm's settings | Mended |
 | [plug-22](plug-22.md) | behind a busy bridge, a live retained message is dropped | Mended |
+| [tally-2](tally-2.md) | a short pause makes a switch unknown if it is in another lane | Mended |
 | [plug-24](plug-24.md) | declaring a twin makes the farm forget a Sparkplug node's birth | Mended |
 | [plug-25](plug-25.md) | parked data is given up while one of its disks is only away | Mended |
 | [plug-26](plug-26.md) | a step back that only heartbeats show is forgotten when the edge restarts | Mended |

@@ -27,9 +27,10 @@ type origin struct {
 	signs sample.Kinds
 	beats bool
 	// live is the arrivals of its latest periodic samples that all came on time, with no pause.
-	live    sample.Span
-	pulse   pulse
-	sending sending
+	live     sample.Span
+	pulse    pulse
+	sending  sending
+	reported reported
 }
 
 // noteSigns takes what it has sent at one go, and reports whether that shows it to be alive.

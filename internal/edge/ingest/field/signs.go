@@ -248,7 +248,7 @@ func addSign(e *log.Entry, kinds sample.Kinds, sign series.Reading) {
 }
 
 // followers returns the report-on-change kinds that are told of a span of a periodic entry. Those in
-// other lanes are told only about once a second, since that takes the entry to more machines.
+// other lanes are told only about once a second, since that takes the entry to more machines, unless the gateway has reported them.
 func (s *signer) followers(o *origin, e *log.Entry, span sample.Span) sample.Kinds {
 	if len(s.onChange) == 0 || !slices.ContainsFunc(s.signs, e.Kinds.Has) {
 		return ""
@@ -263,7 +263,7 @@ func (s *signer) followers(o *origin, e *log.Entry, span sample.Span) sample.Kin
 			lanes = lanes.Or(s.sink.Lane(s.id, kind))
 		}
 	}
-	return all.And(lanes)
+	return all.And(lanes.Or(s.origin(0).reported.kinds))
 }
 
 // unsampled returns the entries for heartbeats, and for what subscriptions have sent.

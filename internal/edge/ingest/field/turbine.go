@@ -94,6 +94,7 @@ func (t *turbine) prepare(ctx context.Context, w *Write, p *Part) (entries []log
 	t.sent.Add(p.sampled(kinds), arrived)
 	present := slices.DeleteFunc(slices.Clone(onChange), func(kind sample.KindID) bool { return gone[kind] != 0 && arrived > gone[kind]+series.Outlasts })
 	signer := &signer{turbine: t, w: w, p: p, onChange: present, periodic: periodic, signs: signs}
+	signer.noteReported()
 	signer.markCurrent()
 	repeats := t.dropRepeats(p, arrived)
 	signer.splitBySource()
