@@ -1,21 +1,9 @@
-# tally-2: a short pause makes a switch unknown if it is in another lane
+# tally-2: after a blackout, snapshots by hand wait minutes for a record
 
-**Found by** an independent test of twins and switches, on real processes.
+**Found by** an independent test of the core. Five edges lost power with windows open. Snapshots that were then asked for stayed `collecting` for three to five minutes, though only gaps were left.
 
-**How it showed.** Two turbines got the same lines, with a pause of 2.7 s. On one, another gateway had sent a sensor of the door's component first, so the door was in that one's lane. `on for 12s` rang only on the other turbine.
+**Cause.** Late samples were listed while a gap's pull was under way. Its piece was sent, but was too old to count as the answer. Each later pull found the same gap, which was no news, so nothing ever answered.
 
-**Cause.** To save work, kinds in other lanes were told only of each second's first entry. They saw up to a second more of each pause.
+**Fix.** A pull that is up to date, and finds only what headquarters has been told, is the answer.
 
-**Fix.** A kind that the gateway has reported is told of every entry, wherever it lies (`field/reported.go`). The ledger has a note of those kinds, since a steady value may have been reported to another edge.
-
-| Not chosen | Why |
-|---|---|
-| Tell every lane of every entry | Each gateway's messages would go to all of a turbine's lanes, though nearly no switch there is its own |
-| Make up for the untold part after a pause | The gateway may return to another edge, or never |
-| Let a thinned sign count for its whole second | A pause of 3 to 4 s would pass unseen |
-
-**Cost.** One note for each gateway and turbine that has switches, and a look at it each second. Only a switch in another lane gets more entries.
-
-**Left.** A value that was last reported before the upgrade has no note until its next report.
-
-**Test.** `TestASwitchInAnotherLaneSeesAPauseAsLongAsItIs` failed before.
+**Test.** `TestAnAlertIsUpdatedByAGapThatWasOutdatedDuringItsPull`.
