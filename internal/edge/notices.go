@@ -107,6 +107,9 @@ func (n *notices) run(ctx context.Context) {
 	var told map[string]listener
 	for chans.Sleep(ctx, chans.UntilNext(time.Second)) {
 		told = n.tellNewcomers(told)
+		if note, isDue := n.replica.explanation(n.name); isDue {
+			sink{n.Edge}.Note(note)
+		}
 	}
 }
 

@@ -72,6 +72,8 @@ type replica struct {
 	stored
 	pending     map[records.AlertID]*pending
 	pendingNews state.News
+	// ownSigns is those that this edge had pending before the ledger took them.
+	ownSigns state.Signs
 	// old is set while the ledger has had only entries of earlier releases. stored then just shows it.
 	old *upgrade.Ledger
 }
@@ -134,7 +136,7 @@ func (r *replica) Apply(index uint64, data []byte) {
 	r.leaveOld(e.Now)
 	r.mu.Lock()
 	r.State.Incarnation = cmp.Or(e.Incarnation, r.State.Incarnation)
-	changes := r.State.Apply(index, &e.Command)
+	changes := r.apply(index, &e.Command)
 	r.Records.Apply(e.Records)
 	r.config.Store(r.State.Config)
 	for _, change := range changes.Alerts {
@@ -206,6 +208,7 @@ func (r *replica) replace(next stored, old *upgrade.Ledger) {
 	if len(r.State.Order) == 0 || next.State.LastSnapshot < r.State.LastSnapshot {
 		r.current.Store(false) // It starts again from nothing, or from further back.
 	}
+	r.ownSigns = r.ownSignsIn(next.State)
 	for _, id := range next.State.Order {
 		if after := next.State.Alerts[id]; !after.Trial {
 			r.announce(state.AlertChange{Before: r.State.Alerts[id], After: after})

@@ -57,8 +57,9 @@ func (s *State) WasJudgedApart(at sample.Time) bool {
 // TakenApart returns when edges that are away may have taken samples: while one is known to have been at work,
 // and while two could have acknowledged them.
 func (s *State) TakenApart() (spans sample.Spans) {
+	isUnexplained := s.HasUnexplainedSigns()
 	for edge := range s.View.Edges {
-		if span, wasApart := s.Apart[edge]; wasApart {
+		if span, wasApart := s.Apart[edge]; wasApart && isUnexplained {
 			spans = spans.Add(sample.Span{From: s.Accounted[edge], To: plan.Window(span.To).To})
 		}
 	}

@@ -10,7 +10,7 @@ import (
 const mostNoteBytes, noteOverhead = 4 << 20, 256
 
 // Note changes something that gateways have shown, and that decides what their later messages mean on any edge.
-// Package ingest and those below it own the keys and values.
+// Package ingest and those below it own the keys and values, but for those of Signs.
 type Note struct {
 	Key uint64
 	// Value replaces the last, unless there are kinds to add or remove. The value is then a set of those.

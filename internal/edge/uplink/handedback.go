@@ -67,7 +67,7 @@ func (s *session) commitNews(ctx context.Context, command state.Command) error {
 			return ctx.Err()
 		}
 	}
-	for _, part := range []state.Command{{Notices: known}, {Notices: news, HandedBack: true}} {
+	for _, part := range []state.Command{{Notices: known}, state.HandBack(news)} {
 		if part.Former = command.Former; len(part.Notices) > 0 {
 			if err := s.commit(ctx, part); err != nil {
 				return err

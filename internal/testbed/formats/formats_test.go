@@ -27,6 +27,7 @@ var heldBack = map[string]string{
 	"edge/ingest/mqtt.definitions ":       "it is a note under a key of its own, which 0.6.0 neither reads nor needs",
 	"edge/ingest/mqtt.listed.":            "it is a note under a key of its own, which 0.6.0 neither reads nor needs: TestARosterCountsOnlyIfItIsOfTheSummarysBirth",
 	"edge/mesh.Knows = ":                  "it is not stored, and an edge that lacks it answers with mesh.ErrUnknownCall: TestACallThatAnEdgeLacksSaysSo",
+	"edge/state.Signs.":                   "it is a note under a key of its own, which 0.6.0 neither reads nor needs",
 }
 
 const released = "testdata/released.txt"

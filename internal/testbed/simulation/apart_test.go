@@ -105,3 +105,6 @@ func TestAnAlertThatALiveEdgeHasPutsNoGapDownToADeadOne(t *testing.T) {
 		t.Run(fmt.Sprint("edge ", parted), func(t *testing.T) { partedBesideADeadEdge(t, 3, parted) })
 	}
 }
+
+// The rest have a quorum, so two edges are down when the alert is handed back.
+func TestAPartedEdgesReturnClearsADeadOneOfAGap(t *testing.T) { partedBesideADeadEdge(t, 5, 3) }

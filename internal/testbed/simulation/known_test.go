@@ -41,9 +41,6 @@ func TestKnownAGatewayThatWaitsGetsAlertsFromALoneEdge(t *testing.T) {
 	})
 }
 
-// The rest have a quorum, so two edges are down when the alert is handed back.
-func TestKnownAPartedEdgesReturnClearsADeadOneOfAGap(t *testing.T) { partedBesideADeadEdge(t, 5, 3) }
-
 // The wind is high for four seconds, but for half a second whose samples come late. With milliseconds, the alert names those.
 func TestKnownAnAlertNamesTheOvertakenRestOfARoundedSecond(t *testing.T) {
 	playHandFedAt(t, 10, false, []string{"read wind speed | alert if above 30 for 3s"}, func(h *handFed) {
