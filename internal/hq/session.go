@@ -380,7 +380,7 @@ func (s *session) welcome(hello *records.Hello) error {
 	if err != nil {
 		return err
 	}
-	welcome := &records.Down{Welcome: &records.Welcome{Have: have.Have, Seams: have.Seams, Release: records.Release, KeepsOrder: true, IsEarly: hello.TakesEarly}}
+	welcome := &records.Down{Welcome: &records.Welcome{Have: have.Have, Seams: have.Seams, Undated: have.Undated, Release: records.Release, KeepsOrder: true, IsEarly: hello.TakesEarly}}
 	if hello.TakesEarly { // It may take a second to reopen a storm's records, and the link would be idle.
 		s.send(welcome)
 		welcome = &records.Down{Reopened: true}

@@ -75,5 +75,6 @@ func (s *scheduler) learn(holdings *records.Holdings) {
 		sh.taken, sh.saved, sh.filled = sh.taken.Union(spans), sh.saved.Union(spans), sh.filled.Union(spans)
 	}
 	s.noteSeams(holdings.Seams, 0)
+	s.inherit(holdings.Undated)
 	s.known, s.inquired, s.mayInquire = s.known.Union(holdings.Of), s.inquired.Minus(holdings.Of), true
 }

@@ -66,6 +66,7 @@ func (s *session) takeWelcome(w *records.Welcome) error {
 	if s.outdated.Store(w.Release < records.OldestPeer); s.welcomedAt == 0 && !s.outdated.Load() {
 		s.welcome(w.Have)
 		s.scheduler.noteSeams(w.Seams, 0)
+		s.scheduler.inherit(w.Undated)
 		s.scheduler.keepsOrder, s.isReopened = w.KeepsOrder, s.isReopened || !w.IsEarly
 		chans.Signal(s.pump)
 	}

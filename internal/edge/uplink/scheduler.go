@@ -133,6 +133,8 @@ type shipped struct {
 	gapped  sample.Spans  // Where a piece of those last had gaps.
 	told    []records.Gap // Open gaps that have been sent.
 	open    sample.Spans  // Those of them that headquarters has saved.
+	// inherited is where an earlier connection's last word was not_dated. It lasts until this one says anything of that time.
+	inherited []records.Gap
 	// endedThrough is the last end of a window that has been watched for lateness.
 	endedThrough sample.Time
 	endingUntil  sample.Time // Until then, a lone window counts as ending.
@@ -515,6 +517,7 @@ func (s *scheduler) pulled(p *pull, piece *records.Piece, edition uint64, now sa
 	}
 	sh, settled := s.group(p.group), piece.Settled()
 	sh.keepUndated(piece)
+	sh.inherited = records.CutGaps(sh.inherited, sample.Spans{piece.Span})
 	sh.doubtedThrough = max(sh.doubtedThrough, endOf(sh.doubted))
 	if p.doubted {
 		sh.replacing = sh.replacing.Union(piece.Filled())
@@ -605,7 +608,7 @@ func (s *scheduler) forget(wanted sample.Spans) {
 		sh.closeSeams(unwanted, math.MaxUint64)
 		sh.retries = slices.DeleteFunc(sh.retries, func(r retry) bool { return len(r.spans.Minus(unwanted)) == 0 })
 		sh.forgetTold(unwanted)
-		if len(sh.taken)+len(sh.open)+len(sh.told)+len(sh.doubted) == 0 {
+		if sh.inherited = records.CutGaps(sh.inherited, unwanted); len(sh.taken)+len(sh.open)+len(sh.told)+len(sh.inherited)+len(sh.doubted) == 0 {
 			delete(s.groups, g)
 		}
 	}

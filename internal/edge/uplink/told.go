@@ -34,7 +34,7 @@ func (sh *shipped) promised() (spans sample.Spans) {
 // keepUndated leaves the reason not_dated where headquarters has that, and a piece says only that the farm can't yet speak for the span.
 // A farm holds a long backlog's pieces now and again, which is no news. Late samples are, and they end what was told.
 func (sh *shipped) keepUndated(piece *records.Piece) {
-	for _, told := range sh.told {
+	for _, told := range slices.Concat(sh.told, sh.inherited) {
 		isHeld := func(gap records.Gap) bool {
 			return gap.Reason == assemble.NotArrived && !gap.Span.Clip(told.Span).Empty()
 		}
@@ -59,15 +59,12 @@ func (sh *shipped) tell(gap records.Gap) {
 }
 
 // forgetTold notes that what was sent of the open gaps in some spans no longer stands.
-func (sh *shipped) forgetTold(spans sample.Spans) {
-	if !slices.ContainsFunc(sh.told, func(gap records.Gap) bool { return spans.Meets(gap.Span) }) {
-		return
+func (sh *shipped) forgetTold(spans sample.Spans) { sh.told = records.CutGaps(sh.told, spans) }
+
+// inherit takes what headquarters has been told by earlier connections.
+func (s *scheduler) inherit(list []records.Undated) {
+	for _, undated := range list {
+		sh := s.group(undated.Group)
+		sh.inherited = append(sh.inherited, records.CutGaps([]records.Gap{undated.Gap}, sh.taken)...)
 	}
-	var rest []records.Gap
-	for _, gap := range sh.told {
-		for _, gap.Span = range spans.Holes(gap.Span) {
-			rest = append(rest, gap)
-		}
-	}
-	sh.told = rest
 }

@@ -100,13 +100,17 @@ func (a *Archive) Holdings(farm int, wanted sample.Spans) (*records.Holdings, er
 		}
 		have := records.Have{Group: g}
 		var seams []records.Seam
+		var undated []records.Gap
 		for _, h := range heads {
 			filled := h.Filled()
 			for _, s := range filled {
 				have.Spans = have.Spans.Union(wanted.Clip(s))
 			}
 			seams = slices.DeleteFunc(seams, func(s records.Seam) bool { return filled.Meets(s.Span) })
-			seams = append(seams, h.Seams()...)
+			seams, undated = append(seams, h.Seams()...), h.Undates(undated)
+		}
+		for _, gap := range records.CutGaps(undated, have.Spans) {
+			all.Undated = append(all.Undated, records.Undated{Group: g, Gap: gap})
 		}
 		if len(have.Spans) > 0 {
 			all.Have = append(all.Have, have)

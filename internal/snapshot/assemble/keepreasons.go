@@ -32,7 +32,7 @@ func KeepReasons(source Source, place Place, piece *records.Piece) error {
 				gaps, explained = append(gaps, old), explained.Add(old.Span)
 			}
 		}
-		gaps = append(gaps, cutGaps([]records.Gap{gap}, explained)...)
+		gaps = append(gaps, records.CutGaps([]records.Gap{gap}, explained)...)
 	}
 	piece.Gaps = gaps
 	return nil

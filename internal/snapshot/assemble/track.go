@@ -143,7 +143,7 @@ func (t *Track) add(s *Summary, fresh sample.Spans) {
 	}
 	t.checked = shape{}
 	t.filled = t.filled.Union(fresh)
-	t.gaps = cutGaps(t.gaps, fresh)
+	t.gaps = records.CutGaps(t.gaps, fresh)
 	t.caveats.add(s, fresh)
 	if len(t.paused)+len(t.named.silent) > 0 {
 		again := (&records.Piece{Span: s.Span, Gaps: s.Gaps}).Filled()
@@ -174,7 +174,7 @@ func (t *Track) add(s *Summary, fresh sample.Spans) {
 				spans = spans.Minus(sample.Spans{old.Span})
 			}
 		}
-		t.gaps = cutGaps(t.gaps, spans)
+		t.gaps = records.CutGaps(t.gaps, spans)
 		for _, span := range spans {
 			g.Span = span
 			t.gaps = addGap(t.gaps, g)
@@ -215,20 +215,6 @@ func (t *Track) addNote(note records.Gap) {
 	default:
 		t.notes = append(t.notes, note)
 	}
-}
-
-func cutGaps(gaps []records.Gap, spans sample.Spans) []records.Gap {
-	if !slices.ContainsFunc(gaps, func(g records.Gap) bool { return spans.Meets(g.Span) }) {
-		return gaps
-	}
-	var out []records.Gap
-	for _, g := range gaps {
-		for _, span := range spans.Holes(g.Span) {
-			g.Span = span
-			out = append(out, g)
-		}
-	}
-	return out
 }
 
 // addGap joins a gap to those that it touches and that say the same.

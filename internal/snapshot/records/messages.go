@@ -311,7 +311,8 @@ type Down struct {
 type Welcome struct {
 	Have []Have // What is durable and has no gap, within Hello.Wanted.
 	// Seams are those beside which a gap is still to be filled.
-	Seams []Seam `cbor:",omitempty"`
+	Seams   []Seam    `cbor:",omitempty"`
+	Undated []Undated `cbor:",omitempty"`
 	// Release is missing from a machine before 0.3.0, which would drop parts of a piece.
 	Release int `cbor:",omitempty"`
 	// KeepsOrder says that the machine knows Up.After, and makes no Check before it has all that was acknowledged.
@@ -322,9 +323,10 @@ type Welcome struct {
 
 // Holdings is a Welcome for other times.
 type Holdings struct {
-	Of    sample.Spans
-	Have  []Have
-	Seams []Seam `cbor:",omitempty"`
+	Of      sample.Spans
+	Have    []Have
+	Seams   []Seam    `cbor:",omitempty"`
+	Undated []Undated `cbor:",omitempty"`
 }
 
 // Have is the part of a group that headquarters holds.

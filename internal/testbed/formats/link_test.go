@@ -7,6 +7,10 @@ func init() {
 	for _, start := range []string{"Checked.", "Up.24 ", "Up.25 ", "Welcome.KeepsOrder "} {
 		heldBack["snapshot/records."+start] = ordered
 	}
+	const undated = "it is not stored. A farm of 0.6.0 passes over the key, and a new leader that lacks it may say not_arrived once, as it always has"
+	for _, start := range []string{"Welcome.Undated ", "Holdings.Undated ", "Undated."} {
+		heldBack["snapshot/records."+start] = undated
+	}
 	const early = "it is not stored, and either end of 0.6.0 gives or gets the Welcome that it always has: TestAWelcomeIsEarlyOnlyForAFarmThatKnowsOfThat"
 	for _, start := range []string{"Hello.TakesEarly ", "Welcome.IsEarly ", "Down.22 "} {
 		heldBack["snapshot/records."+start] = early

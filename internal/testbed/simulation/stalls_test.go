@@ -143,6 +143,11 @@ func TestARecordStaysPartialIfItsBacklogNeverEnds(t *testing.T) {
 // The farm holds the backlog's pieces again when that goes on. No sample belongs in the pause, so none has yet to come.
 func TestAStalledBacklogsPauseStaysUndatedUntilItsEnd(t *testing.T) { playUndatedPause(t) }
 
+// The leader dies just after the backlog has gone on, while the farm holds its pieces.
+func TestAStalledBacklogsPauseStaysUndatedUnderANewLeader(t *testing.T) {
+	playUndatedPause(t, away(kill, 1, 500_000, 505_000))
+}
+
 // playUndatedPause wants one revision that says not_dated, and one that says what the backlog's end has shown.
 func playUndatedPause(t *testing.T, faults ...fault) {
 	const stall = 5 * minute
