@@ -159,6 +159,8 @@ func (c *tcpConn) Rate() (bits float64) {
 // Silence is zero, since TCP sends no heartbeats to judge by.
 func (c *tcpConn) Silence() time.Duration { return 0 }
 
+func (c *tcpConn) Vouched() time.Time { return time.Now() }
+
 func (c *tcpConn) Promote([]byte, satlink.Class, int64) {}
 
 func (c *tcpConn) Waits([]byte) bool { return false }

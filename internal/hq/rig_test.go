@@ -320,6 +320,7 @@ func (p *pipe) Rate() float64              { return 4e6 }
 func (p *pipe) Paths() []satlink.PathState { return nil }
 func (p *pipe) Expect(float64)             {}
 func (p *pipe) Silence() time.Duration     { return 0 }
+func (p *pipe) Vouched() time.Time         { return time.Now() }
 func (p *pipe) Peer() trust.Identity       { return p.farm.identity }
 
 func (p *pipe) Close() error {

@@ -11,15 +11,13 @@ import (
 
 // A leader may have a successor that it has not heard of, who has had the same pieces acknowledged. Headquarters then ends its connection.
 // So it holds its pieces just after it has stood still, and while it hears neither its farm nor headquarters.
-// What it hears first after that may have lain in a queue since before its connection ended, so it waits a little longer.
+// What it hears first after that may have lain in a queue since before its connection ended, so it waits for an answer to something later.
 
 const (
 	// No election ends within shortestElection.
 	shortestElection = 450 * time.Millisecond
 	// heardWithin is a few of a leader's heartbeats.
 	heardWithin = 300 * time.Millisecond
-	// drainsWithin is time for old packets to come, and for the silence after them to show.
-	drainsWithin = sample.Second
 )
 
 // waking notices when the process has stood still.
@@ -42,11 +40,11 @@ func (w *waking) isUnsure() bool {
 
 // mayBeDeposed reports whether it has only just woken, or hears nobody.
 func (s *session) mayBeDeposed() bool {
-	isCutOff := s.conn.Silence() >= justHeard && !s.Farm.Led()
-	if isCutOff {
-		s.cutOffAt.Store(int64(sample.Now()))
+	isUnsure := s.waking.isUnsure() || s.conn.Silence() >= justHeard && !s.Farm.Led()
+	if isUnsure {
+		s.unsureAt.Store(int64(sample.Now()))
 	}
-	return s.waking.isUnsure() || isCutOff
+	return isUnsure
 }
 
 // watchLead ends the session once another edge leads.
@@ -70,8 +68,8 @@ func (s *session) awaitLead(ctx context.Context) error {
 		}
 	}
 	// Later breaks don't put this off, or a farm with no quorum would send nothing over a link that often pauses.
-	drained := sample.Time(s.cutOffAt.Load()) + drainsWithin
-	for s.mayBeDeposed() || sample.Now() < drained && !s.Farm.Led() {
+	unsureAt := sample.Time(s.unsureAt.Load())
+	for s.mayBeDeposed() || unsureAt != 0 && !s.Farm.Led() && sample.At(s.conn.Vouched()) < unsureAt {
 		if !chans.Sleep(ctx, overdueEvery) {
 			return ctx.Err()
 		}

@@ -17,6 +17,16 @@ type fitfulLink struct {
 	satlink.Conn
 	start     time.Time
 	lastHeard func(now time.Duration) time.Duration
+	// hasEnded says that headquarters ended the connection at that start.
+	hasEnded bool
+}
+
+func (l fitfulLink) Vouched() time.Time {
+	const roundTrip = 600 * time.Millisecond
+	if l.hasEnded {
+		return l.start.Add(-roundTrip / 2)
+	}
+	return l.start.Add(l.lastHeard(time.Since(l.start)) - roundTrip)
 }
 
 func (l fitfulLink) Silence() time.Duration {
@@ -46,13 +56,14 @@ func TestAnUnledEdgeSendsOnlyIfHeadquartersIsStillThere(t *testing.T) {
 		sends     bool
 	}{
 		"old packets leave a queue": {func(now time.Duration) time.Duration { return min(now/back*now, back+200*time.Millisecond) }, false},
+		"they leave it for 2 s":     {func(now time.Duration) time.Duration { return min(now/back*now, back+2*time.Second) }, false},
 		"the link returns":          {func(now time.Duration) time.Duration { return min(now/back*now, now) }, true},
 		"the link often pauses":     {func(now time.Duration) time.Duration { return now.Truncate(600 * time.Millisecond) }, true},
 	} {
 		t.Run(name, func(t *testing.T) {
 			synctest.Test(t, func(t *testing.T) {
 				farm := unledFarm{until: time.Now().Add(10 * time.Second)}
-				s := &session{Uplink: New(Options{Self: "self", Farm: farm}), conn: fitfulLink{start: time.Now(), lastHeard: c.lastHeard}}
+				s := &session{Uplink: New(Options{Self: "self", Farm: farm}), conn: fitfulLink{start: time.Now(), lastHeard: c.lastHeard, hasEnded: !c.sends}}
 				time.Sleep(time.Second)
 				if err := s.awaitLead(t.Context()); (err == nil) != c.sends {
 					t.Errorf("the wait ended with %v, %v before the farm was heard", err, time.Until(farm.until))

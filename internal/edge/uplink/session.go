@@ -55,7 +55,7 @@ type session struct {
 	newCuts, isWelcomed atomic.Bool
 	awaited             awaited
 	waking              waking
-	cutOffAt            atomic.Int64 // When it last heard neither its farm nor headquarters.
+	unsureAt            atomic.Int64 // When it last had just woken, or heard neither its farm nor headquarters.
 	notedMu             sync.Mutex
 	noted               map[records.AlertID]records.Alert // Those that wait for sendNoted.
 	// sendAlerts owns these two. sent has the Rev that is on its way, or saved but not yet in the ledger.

@@ -125,6 +125,16 @@ func (c *conn) Silence() time.Duration {
 	return max(time.Since(c.start)-c.session.heardAt, 0)
 }
 
+func (c *conn) Vouched() time.Time {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	var sentAt time.Duration
+	for _, p := range c.session.paths {
+		sentAt = max(sentAt, p.flight.ackedAt)
+	}
+	return c.start.Add(sentAt)
+}
+
 func (c *conn) Close() error {
 	c.mu.Lock()
 	c.session.fail(ErrClosed)

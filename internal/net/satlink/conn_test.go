@@ -343,3 +343,19 @@ func (s *movingSocket) WriteTo(b []byte, to net.Addr) (int, error) {
 	return (*s.now.Load()).WriteTo(b, to)
 }
 func (s *movingSocket) Close() error { return (*s.now.Load()).Close() }
+
+// The way up is cut, so all that the farm still hears shows nothing of what it has sent since.
+func TestOnlyAnAnswerVouchesForTheOtherEnd(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		b := newBench(t, standard(0), 1).connect(Options{})
+		time.Sleep(5 * time.Second)
+		if age := time.Since(b.farm.Vouched()); age < 600*time.Millisecond || age > 600*time.Millisecond+2*heartbeat {
+			t.Errorf("on an idle link, the last packet to be answered is %v old", age)
+		}
+		cut := time.Now()
+		b.change(func(c *link.Conditions) { c.CutUp = true })
+		if time.Sleep(2 * time.Second); b.farm.Silence() > heartbeat || b.farm.Vouched().After(cut) {
+			t.Errorf("the other end was heard %v ago, and is vouched for until %v after the cut", b.farm.Silence(), b.farm.Vouched().Sub(cut))
+		}
+	})
+}

@@ -75,6 +75,9 @@ type Conn interface {
 	Expect(bits float64)
 	// Silence returns how long the other end has gone unheard. It sends at least every 250 ms.
 	Silence() time.Duration
+	// Vouched returns when the last packet was sent that the other end has acknowledged. It still had the connection after that,
+	// which its own packets can't show, since they may have lain in a queue.
+	Vouched() time.Time
 	// Peer returns who is at the other end.
 	Peer() trust.Identity
 	// Close ends the connection at once, and drops what has not been sent.
