@@ -158,11 +158,28 @@ func (t *task) knownHoles(since sample.Time) (known []records.Skip) {
 	for _, g := range slices.SortedFunc(maps.Keys(t.front.holes), compareGroups) {
 		if start := since - t.warmUp; t.front.holes[g][0].Span.To <= start {
 			spans := t.front.holes.spansOf(g)
-			known = appendSkips(known, g, fewOf(spans.Clip(sample.Span{To: start})))
-			known = appendSkips(known, g, fewOf(spans.Clip(sample.Span{From: start, To: sample.Forever})))
+			known = t.appendFew(known, g, spans.Clip(sample.Span{To: start}))
+			known = t.appendFew(known, g, spans.Clip(sample.Span{From: start, To: sample.Forever}))
 		}
 	}
 	return known
+}
+
+func (t *task) appendFew(known []records.Skip, g sample.Group, spans sample.Spans) []records.Skip {
+	for _, span := range fewOf(spans) {
+		wasJoined := func(old records.Skip) bool { return old.Joined && old.Group == g && !old.Span.Clip(span).Empty() }
+		known = append(known, records.Skip{Group: g, Span: span, Joined: len(spans) > listedHoles || slices.ContainsFunc(t.recalled, wasJoined)})
+	}
+	return known
+}
+
+// doubtJoined has a review read all of a joined span, if it might read some. What it left of that might have no hole.
+func (t *task) doubtJoined(readable sample.Span) {
+	isAtRisk := func(skip records.Skip) bool { return skip.Joined && t.dirty[0].From-t.warmUp < skip.Span.To }
+	for i := slices.IndexFunc(t.recalled, isAtRisk); i >= 0; i = slices.IndexFunc(t.recalled, isAtRisk) {
+		t.recalled = slices.Clone(t.recalled) // It may be the ledger's.
+		t.dirty, t.recalled[i].Joined = t.dirty.Add(t.recalled[i].Span.Clip(readable)), false
+	}
 }
 
 // eachHole lists them one by one, for a run that may start anywhere among them.

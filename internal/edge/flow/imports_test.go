@@ -8,6 +8,7 @@ import (
 
 	"github.com/windsnap/windsnap/internal/catalog"
 	"github.com/windsnap/windsnap/internal/edge/edgetest"
+	"github.com/windsnap/windsnap/internal/edge/series"
 	"github.com/windsnap/windsnap/internal/edge/state"
 	"github.com/windsnap/windsnap/internal/rule/plan"
 	"github.com/windsnap/windsnap/internal/rule/stage"
@@ -311,4 +312,22 @@ func (r *calmRun) carried(had, has []plan.Key) []stage.Episode {
 	missing := stage.Members(last.Missing).Among(had, has)
 	last.Missing = []byte(missing)
 	return []stage.Episode{{Key: last.Key, Severity: last.Severity, Unchecked: last.Unchecked, Waits: last.Unchecked, Time: last.Time, Missing: missing}}
+}
+
+// The task from before the import has a hole that only the dead edge could fill.
+func TestAnAlertAfterAnImportGivesUpOnAnEdgeThatStaysAway(t *testing.T) {
+	storyOn(t, []string{"a", "b", "c"}, hot+" | clear manually", func(f *farm) {
+		f.inject(faults{dead: "c"})
+		f.Evict("c")
+		f.lack(1, series.Hole{Span: f.span(5, 8), Reason: records.EdgesAway, Open: true})
+		f.heatUp(1, 70, 75)
+		f.runUntil(60)
+		f.Import(widened(layout(1, 1), 1))
+		f.runUntil(180)
+		f.want(life{provisional})
+		f.runUntil(190)
+		if alert := f.want(life{provisional, confirmed})[0]; len(alert.Without) != 1 || alert.Without[0].Span != f.span(5, 8) {
+			f.t.Errorf("it names %v", alert.Without)
+		}
+	})
 }

@@ -34,20 +34,27 @@ func (s *spec) findingOf(farm *state.State, alert *state.Alert) state.Finding {
 
 // bequestTo returns the input from before the task began that bears on an alert, and that the tasks of that time lacked.
 // It reports whether those may yet find that the alert is part of an episode of theirs.
-func (s *spec) bequestTo(farm *state.State, f *finding) (lacked []records.Skip, isOpen bool) {
+func (s *spec) bequestTo(farm *state.State, f *finding, now sample.Time) (lacked []records.Skip, isOpen bool) {
 	back := s.bearsOn(f.restless, f.Time)
 	if back.From >= s.began {
 		return nil, false
 	}
-	holes, isSettled := farm.Bequest(s.slot, f.Key)
+	holes, doubts, haveRead := farm.Bequest(s.slot, f.Key)
+	givenUp := sample.Spans{}.Add(sample.Span{To: min(back.From, now-awayFor)})
 	for _, hole := range holes {
-		hole.Span = hole.Span.Clip(back)
+		if now >= hole.Span.From+awayFor {
+			givenUp.Put(sample.Span{From: hole.Span.From, To: hole.Span.To + s.warmUp})
+		}
+		hole.Span, hole.Joined = hole.Span.Clip(back), false
 		isNamed := func(own records.Skip) bool { return own.Group == hole.Group && own.Span.Has(hole.Span.From+1) }
 		if !hole.Span.Empty() && !slices.ContainsFunc(f.Without, isNamed) && !slices.ContainsFunc(lacked, isNamed) {
 			lacked = append(lacked, hole)
 		}
 	}
-	return lacked, !isSettled
+	if len(farm.View.With(state.Down)) > 0 { // What it may have stays in doubt until it returns, which may be never.
+		doubts = doubts.Minus(givenUp)
+	}
+	return lacked, !haveRead || len(doubts) > 0
 }
 
 // leaveHoles notes, for its heirs and its later reviews, what a task has gone without by its end.

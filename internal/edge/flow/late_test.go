@@ -145,3 +145,27 @@ func TestATaskThatHasEndedDoesNotRecallAHoleThatWasFilled(t *testing.T) {
 		}
 	})
 }
+
+// The waiver gives the five holes as one span.
+func TestFiveHolesThatAreFilledAfterAFailoverAreNotNamed(t *testing.T) {
+	story(t, hot+" | clear manually", func(f *farm) {
+		starts := []sample.Time{5, 45, 85, 125, 165}
+		var holes []series.Hole
+		for _, at := range starts {
+			holes = append(holes, series.Hole{Span: f.span(at, at+2), Reason: records.SourceSilent, Open: true})
+		}
+		f.lack(1, holes...)
+		f.heatUp(1, 250, 300)
+		f.runUntil(190)
+		f.restart()
+		for i, at := range starts {
+			f.runUntil(195 + 5*sample.Time(i))
+			f.lack(1, holes[i+1:]...)
+			f.list(1, at, at+2)
+		}
+		f.runUntil(260)
+		if alert := f.want(life{confirmed})[0]; len(alert.Without) > 0 {
+			f.t.Errorf("it still names %v", alert.Without)
+		}
+	})
+}

@@ -46,7 +46,7 @@ func (t *task) caveatsOf(farm *state.State, f *finding, seen uint64, listed samp
 	input := t.bearsOn(f.restless, f.Time)
 	c.add(inputChanged, nil, t.outdated(input) || listed.Meets(input))
 
-	without, waits := t.bequestTo(farm, f)
+	without, waits := t.bequestTo(farm, f, now)
 	c.add(mayBeInherited, without, waits)
 	without, waits = t.unheard(farm, f, seen, now)
 	c.add(mayBeHeard, without, waits)

@@ -144,6 +144,7 @@ func (r *Runner) beginReview(t *task, farm *state.State) func() *review {
 	}
 	span := farm.Tasks[t.slot].Span
 	r.tend(t)
+	t.doubtJoined(sample.Span{From: span.From - t.warmUp, To: span.To})
 	late := t.firstOf(t.dirty)
 	since := max(late.From, span.From)
 	if since >= t.judgedThrough() && t.front != nil {

@@ -130,17 +130,18 @@ func (s *State) Excused(slot Slot, alert *Alert) []byte {
 	return []byte(excused)
 }
 
-// Bequest returns the input that the tasks which judged a key before a slot's went without. It reports
-// whether they have said their last word, for now, on the episode that they leave to it.
-func (s *State) Bequest(slot Slot, key plan.Key) (lacked []records.Skip, isSettled bool) {
-	isSettled = true
+// Bequest returns the input that the tasks which judged a key before a slot's went without,
+// and the times that they are to judge again. It reports whether they have judged all their time once, and heard of all that is late.
+func (s *State) Bequest(slot Slot, key plan.Key) (lacked []records.Skip, doubts sample.Spans, haveRead bool) {
+	haveRead = true
 	for t := s.Tasks[slot]; ; {
 		began := t.Began
 		if slot, t = s.taskAt(slot.Line, key, began); t == nil {
-			return lacked, isSettled
+			return lacked, doubts, haveRead
 		}
-		lacked = append(lacked, s.WaiverOf(slot).Holes...)
-		isSettled = isSettled && s.judgedThrough(slot, began)
+		waiver := s.WaiverOf(slot)
+		lacked, doubts = append(lacked, waiver.Holes...), doubts.Union(waiver.Doubts.Clip(sample.Span{To: began}))
+		haveRead = haveRead && s.hasRead(t, waiver, began)
 	}
 }
 

@@ -106,8 +106,13 @@ func (s *State) judgedThrough(slot Slot, at sample.Time) bool {
 		return true
 	}
 	waiver := s.WaiverOf(slot)
+	return s.hasRead(t, waiver, at) && !waiver.Doubts.Meets(sample.Span{To: at})
+}
+
+// hasRead is judgedThrough, but for a waiver's doubts.
+func (s *State) hasRead(t *Task, waiver Waiver, at sample.Time) bool {
 	unseen := slices.ContainsFunc(s.LateAfter(waiver.Seen), func(late Late) bool { return late.Span.From < at })
-	return waiver.Through >= min(at, t.Span.To) && !waiver.Doubts.Meets(sample.Span{To: at}) && !unseen
+	return waiver.Through >= min(at, t.Span.To) && !unseen
 }
 
 func (a *applier) prunePast() {

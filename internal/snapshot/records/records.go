@@ -191,6 +191,8 @@ type Skip struct {
 	Unsure Reason `cbor:",omitempty"`
 	// Undated says that the span may lack nothing. Samples would move there if their clock proved wrong.
 	Undated bool `cbor:",omitempty"`
+	// Joined is set only in a waiver. It says that the span stands for many holes, and has samples between them.
+	Joined bool `cbor:",omitempty"`
 }
 
 // Cut asks one farm for raw data. Its parts only ever grow, and Rev with them.

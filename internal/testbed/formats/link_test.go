@@ -11,6 +11,7 @@ func init() {
 	for _, start := range []string{"Welcome.Undated ", "Holdings.Undated ", "Undated."} {
 		heldBack["snapshot/records."+start] = undated
 	}
+	heldBack["snapshot/records.Skip.Joined "] = "0.6.0 passes over the key, and takes a waiver's span for one hole, as it always has. The ledger decides nothing by it"
 	const early = "it is not stored, and either end of 0.6.0 gives or gets the Welcome that it always has: TestAWelcomeIsEarlyOnlyForAFarmThatKnowsOfThat"
 	for _, start := range []string{"Hello.TakesEarly ", "Welcome.IsEarly ", "Down.22 "} {
 		heldBack["snapshot/records."+start] = early
