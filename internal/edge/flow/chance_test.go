@@ -63,7 +63,7 @@ func playByChance(t *testing.T, offer func(*chance) []func(now sample.Time), che
 
 // playRulesByChance takes some rules in turn, and heats a nacelle so many times in each story.
 func playRulesByChance(t *testing.T, rules []string, heats int, offer func(*chance) []func(now sample.Time), check func(*chance)) {
-	played := []uint64{131, 169, 272, 863, 1371} // These once failed.
+	played := []uint64{131, 163, 169, 272, 344, 604, 863, 1371} // These once failed.
 	for seed := range *seeds {
 		played = append(played, seed)
 	}
@@ -130,7 +130,10 @@ func (c *chance) tell(spans ...sample.Span) (text string) {
 }
 
 func TestWhateverGoesWrongTheAlertsEndAsInACalmRun(t *testing.T) {
-	playByChance(t, (*chance).mishaps, (*chance).wantAsInACalmRun)
+	playByChance(t, (*chance).mishaps, func(c *chance) {
+		c.wantOnlyHolesNamed()
+		c.wantAsInACalmRun()
+	})
 }
 
 // With few faults, tasks rest for most of the time.
@@ -143,6 +146,22 @@ func TestWhateverGoesWrongAtRestTheAlertsEndAsInACalmRun(t *testing.T) {
 		"read nacelle temp | only while nacelle temp below 50 | rolling min 5s | alert if below 30",
 	}
 	playRulesByChance(t, rules, 4, (*chance).mishaps, (*chance).wantAsInACalmRun)
+}
+
+// wantOnlyHolesNamed checks that no confirmed alert finally names input which the farm has, unless it gives many holes as one.
+func (c *chance) wantOnlyHolesNamed() {
+	for _, alert := range c.alerts() {
+		for _, skip := range alert.Without {
+			var lacked sample.Spans
+			for _, hole := range c.holesOf(skip.Group.Turbine) {
+				lacked = lacked.Add(hole.Span)
+			}
+			isMany := len(lacked.Clip(skip.Span)) > listedHoles
+			if alert.Standing == confirmed && !isMany && !lacked.Covers(skip.Span) {
+				c.t.Errorf("the alert at %v s names %s of turbine %d, which lacks %q", (alert.Time - c.t0).Seconds(), c.tell(skip.Span), skip.Group.Turbine, c.tell(lacked...))
+			}
+		}
+	}
 }
 
 func (c *chance) wantAsInACalmRun() {
