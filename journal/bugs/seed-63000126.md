@@ -16,10 +16,21 @@ And one unknown alert made signs of all in its command.
 
 The leader now asks every edge that is not down, and waits for its answer or its drop (`uplink/handedback.go`). Only what none of them has is marked, in a command of its own. An edge of 0.5.0 counts as having nothing.
 
-**Open.** Of five edges, one may be dead and another parted while the rest have a quorum. The alert is then rightly a sign for both, but stays one for the dead edge after the other has returned.
-To end that when the alert is confirmed would take back an end that only an absent edge has seen. It needs the returning edge's word of which alerts it had, and so a new entry in the ledger.
-A smaller way was looked for: to keep the sign for alerts, and drop it only for gaps, once another edge is back and the alert is confirmed with nothing missing. But the ledger does not show whether the alert's end was judged again or taken as given.
-So that could call a gap `source_silent` though an absent edge has its samples, which is worse than to say that it may have them.
+**What that left.** Of five edges, one may be dead and another parted while the rest have a quorum. The alert is then rightly a sign for both, but stayed one for the dead edge after the other had returned.
+
+**Fix.** The returning edge meets each handed-back alert as it catches up, and knows whether it had that pending (`edge/ownsigns.go`). If it had them all, it says so, once the ledger has heard of its samples.
+That is what a live edge's answer would have said before the commit, so gaps no longer go by those signs (`state/signs.go`). Any later sign undoes it. Alerts still go by them, which can only keep one that was seen.
+
+The word is a note, which 0.6.0 keeps and passes over, so no command has a new meaning and no format waits.
+
+| Other option | Why not |
+|---|---|
+| Drop the sign once another edge is back and the alert is confirmed | The ledger does not show whether its end was judged again or taken as given. A gap could be `source_silent` though an absent edge has its samples |
+| Compare only the spans of the edge's own alerts and of the signs | Two edges that were parted singly may have raised theirs in one storm |
+| List each sign in the ledger | A storm has 6,000, and two leaders could each add to one list |
+
+**Its reach.** An edge that was away for over 8 MiB of the ledger gets a snapshot, which doesn't say which alerts were handed back. It then explains the signs only if it had every alert of their time.
+Nor are they explained if it restarts between its catching up and its word, or if two edges each had some. `edges_away` then stands, which says only that an absent edge may have the samples.
 
 **Test.** `TestOnlyNewsFromHeadquartersShowsThatAnAbsentEdgeWasAtWork`, on the uplink and the ledger's state. Sixteen stories of a whole farm, with slow disks or stutters, did not bring the race about.
-`TestAnAlertThatALiveEdgeHasPutsNoGapDownToADeadOne`, `TestAnAlertThatAnotherLiveEdgeHasIsNoNews`, and for what is open `TestKnownAPartedEdgesReturnClearsADeadOneOfAGap`.
+`TestAnAlertThatALiveEdgeHasPutsNoGapDownToADeadOne`, `TestAnAlertThatAnotherLiveEdgeHasIsNoNews`, `TestAPartedEdgesReturnClearsADeadOneOfAGap`, which was the expected failure, and `TestAReturningEdgeExplainsOnlyAlertsThatItHad`.

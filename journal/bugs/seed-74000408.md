@@ -12,7 +12,7 @@
 
 - The old connection lived on at another machine until its next status was written, and had pieces acknowledged that the new one's Welcome lacked. Headquarters now ends it as the new one's claim is applied (`hq/replaced.go`).
 - The old leader went on sending until it heard of its successor. It now holds its pieces just after it has stood still, and while it hears neither its farm nor headquarters (`uplink/deposed.go`).
-- In 58000005 (`-order 1`, at 2b360f1b) a slow network's queue gave the old leader packets from before its connection had ended, and those lifted that hold. With no leader it now holds for a second more. A longer queue can still cost a resend.
+- In 58000005 (`-order 1`, at 2b360f1b) a slow network's queue gave the old leader packets from before its connection had ended, and those lifted that hold. A second's more hold left longer queues. With no leader it now holds until headquarters has acknowledged a packet that was sent after the break (`satlink.Conn.Vouched`). That costs a round trip and up to 0.5 s, where it cost 1 s.
 - In 58000005 again (at ff7ef83b) that hold covered only pulled pieces. The old leader took a late window's end from a standby, and sent it as a copy 0.12 s after its successor had had it acknowledged. Such copies now wait for the same hold.
 - In 74600731, a piece that replaced another was also sent as a copy, which headquarters drops. Such a piece now has none.
 
@@ -26,5 +26,4 @@ What the old leader had on its way as the claim was made still crosses twice, fo
 **Test.** `TestAConnectionThatIsReplacedAtAnotherMachineHasNothingAcknowledged` and `TestAFrozenLeaderSendsNothingThatItsSuccessorHas` failed without the first two. Seeds 74600286, 74600634 and 74600731 pass.
 `TestAnUnledEdgeSendsOnlyIfHeadquartersIsStillThere` failed without the third, and `TestAnUnledEdgeCopiesALateEndOnlyIfHeadquartersIsStillThere` without the fourth.
 Seed 24900064 sends nothing again, but shows [seed-71321201](seed-71321201.md).
-
-**What is left** is shown by `TestKnownAnUnledEdgeSendsNothingForALongQueuesPackets`, with a queue of 2 s. No longer hold can end it: only an answer from headquarters to a new question would.
+The first of those has a queue of 2 s too, which was the expected failure. `TestOnlyAnAnswerVouchesForTheOtherEnd` has the link's part.

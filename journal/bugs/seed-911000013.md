@@ -12,8 +12,9 @@ It now also allows it for a wrong clock whose sensor has had both its backlog an
 **That was only half.** 911000008 and 911000012 went on failing, in 8 orders of 8. Their clocks are right, so nothing moves.
 A farm holds a long backlog's pieces now and again, and answered each pull meanwhile with `not_arrived`. That replaced `not_dated`, and each change made a revision: 911000012 had five.
 
-**Fix.** Where headquarters has been told `not_dated`, that stands until late samples come or the farm can speak for the span (`uplink/told.go`). A new leader knows nothing of what was told, and may say `not_arrived` once.
-Giving `not_dated` from the ledger would need no memory, but the ledger has only a backlog's first leap.
+**Fix.** Where headquarters has been told `not_dated`, that stands until late samples come or the farm can speak for the span (`uplink/told.go`).
+A new leader knew nothing of what was told, and said `not_arrived` once. Headquarters now lists such gaps in its Welcome, beside what it holds.
+Giving `not_dated` from the ledger would need no memory, but the ledger has only a backlog's first leap. To have headquarters keep the reason as it stores a piece would cost a read for each held one.
 
 **Test.** `TestAStalledBacklogsPauseStaysUndatedUntilItsEnd` had four revisions without it, and has two.
-`TestKnownAStalledBacklogsPauseStaysUndatedUnderANewLeader` shows what is left. Of eight times for the leader's death, only the two after the backlog had gone on showed it.
+`TestAStalledBacklogsPauseStaysUndatedUnderANewLeader` was the expected failure. Of eight times for the leader's death, only the two after the backlog had gone on showed it.

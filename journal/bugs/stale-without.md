@@ -14,9 +14,11 @@ That run can't be repeated, so which of these causes it met is not known. The ta
 **Fix.** A review is told of each hole. A waiver lists the holes on each side of its successor's start apart, and gives only over four of them as one span, as an alert does. Its format is the same.
 A task notes its holes as its front ends. A review goes on to the last alert that names a hole in its warm-up.
 
-**Open.** A waiver's one span for over four holes is still cut by a later run's start, or by the holes' filling, and what is left may have no hole.
+**What that left.** A waiver's one span for over four holes was still cut by a later run's start, or by the holes' filling, and what was left might have no hole.
 To list every hole would mend that, but a task can have a thousand for each group, and waivers go through the ledger.
-Six of about 2,400 stories of chance still fail, such as 163, 344 and 604. They are not traced.
 
-**Test.** `TestAnAlertDoesNotNameTheTimeBetweenTwoHoles`, `TestATaskThatHasEndedDoesNotRecallAHoleThatWasFilled` and `TestAnAlertNoLongerNamesInputThatWasAwayInATasksWarmUp`.
-For what is open, `TestKnownFiveHolesThatAreFilledAfterAFailoverAreNotNamed` and `TestKnownWhateverGoesWrongOnlyHolesAreNamed`. The audit calls it `false-without`.
+The waiver now marks such a span, and the first review that might read some of it reads it all (`doubtJoined` in `flow/holes.go`). That costs one longer review after a failover, for a key that has been restless since those holes.
+Six of about 2,400 stories of chance had still failed, such as 163, 344 and 604. They were not traced one by one, and none of the first 800 fails now.
+
+**Test.** `TestAnAlertDoesNotNameTheTimeBetweenTwoHoles`, `TestATaskThatHasEndedDoesNotRecallAHoleThatWasFilled`, `TestAnAlertNoLongerNamesInputThatWasAwayInATasksWarmUp` and `TestFiveHolesThatAreFilledAfterAFailoverAreNotNamed`.
+`TestWhateverGoesWrongTheAlertsEndAsInACalmRun` now checks `without` too. The audit calls it `false-without`.
