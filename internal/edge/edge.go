@@ -116,6 +116,7 @@ type Edge struct {
 	holders  holders
 	headroom headroom
 	gate     *ingest.Gate
+	holds    *ingest.Holds
 	backlogs *mesh.Backlogs
 
 	inspect     *mesh.Method[inspectionAsk, inspection]
@@ -203,7 +204,7 @@ func start(opts Options, own *farmSettings) (*Edge, error) {
 	for _, run := range []func(context.Context){
 		e.log.Run, e.keeper.Run, e.sources.Run, e.notices.run, e.uplink.Run, e.trends.Run, e.keepReceipt,
 		e.runLooks, e.runProofs, e.runAccounts, e.saveEarlyAccounts, e.shareEarlyAccounts, e.showEarlyAccounts,
-		e.runDiary, e.runControl, e.runTakingBack, e.runCuts, e.runHeadroom, e.followFaults,
+		e.runDiary, e.runControl, e.runTakingBack, e.runCuts, e.runHeadroom, e.followFaults, e.watchHolds, e.listHolds,
 	} {
 		e.work.Go(func() { run(ctx) })
 	}
@@ -243,10 +244,12 @@ func (e *Edge) wire(ctx context.Context) {
 	}, e.log)
 	e.backlogs = mesh.NewBacklogs(e.mesh, func(ctx context.Context) { e.runner.AwaitPushes(ctx) })
 	e.gate = ingest.NewGate(e.opts.Cores, e.backlogs.WorkedOff)
+	e.holds = ingest.NewHolds(&e.stalls)
+	e.gate.NoteWaitsIn(e.holds)
 	e.readers = e.newReaders()
 	e.sources = source.New(source.Options{
 		Self: e.name, Mesh: e.mesh, Backlogs: e.backlogs, Keeper: e.keeper, Ledger: e, Presence: e.presence, Unlisted: e.tellUnlisted,
-		Gaps: e.explainedGaps, LoggedThrough: e.readers.LoggedThrough,
+		Gaps: e.explainedGaps, LoggedThrough: e.loggedThrough,
 	})
 	e.runner = flow.NewRunner(ctx, e.name, flowFarm{e})
 	e.prefixes = prefix.New(ctx, prefix.Options{Self: e.name, Mesh: e.mesh, Farm: flowFarm{e}, Tasks: e.runner})

@@ -6,6 +6,7 @@ import (
 
 	"github.com/windsnap/windsnap/internal/edge/rehearse"
 	"github.com/windsnap/windsnap/internal/edge/sched"
+	"github.com/windsnap/windsnap/internal/edge/state"
 	"github.com/windsnap/windsnap/internal/snapshot/records"
 	"github.com/windsnap/windsnap/internal/web/model"
 )
@@ -31,7 +32,9 @@ func (e *Edge) rehearse(ctx context.Context, ask *records.Rehearsal) (*records.R
 	if table == nil {
 		return nil, fmt.Errorf("%w: the farm has not had the catalogue yet", model.ErrRefused)
 	}
-	found, err := rehearse.Run(sched.As(sched.With(ctx, e.sched), sched.Upkeep), table, e.sources.Fetch, ask)
+	var holds *state.Holds
+	e.Read(func(s *state.State) { holds = s.Holds() })
+	found, err := rehearse.Run(sched.As(sched.With(ctx, e.sched), sched.Upkeep), table, holds, e.sources.Fetch, ask)
 	if err != nil {
 		return nil, fmt.Errorf("%w: %w", model.ErrRefused, err)
 	}

@@ -30,6 +30,9 @@ func (t *task) compare(farm *state.State, now sample.Time, diff *difference) {
 	if len(front.changed) > 0 {
 		listed = t.lateInput(farm.LateAfter(diff.seen))
 	}
+	if len(front.changed) > 0 && t.testsSilence {
+		t.holds.Store(farm.Holds())
+	}
 	for id, f := range front.changed {
 		have := farm.Alerts[id]
 		isAnothers := have == nil && !judges.Has(f.Time) || have != nil && !farm.Follows(t.slot, have)
@@ -37,7 +40,8 @@ func (t *task) compare(farm *state.State, now sample.Time, diff *difference) {
 			diff.forget(front, id)
 			continue
 		}
-		if t.awaitsReview(farm, f, have) {
+		t.doubtIfHeldBack(f)
+		if _, shown := t.shown[id]; t.awaitsReview(farm, f, have) || have == nil && !shown && t.mayBeHeldBack(farm, f) {
 			continue
 		}
 		c := t.caveatsOf(farm, f, diff.seen, listed, now)

@@ -20,9 +20,7 @@ func (s *spec) isSilence(f *finding) bool {
 }
 
 // isOf reports whether a group may have sensors of an alert's key.
-func (f *finding) isOf(g sample.Group) bool {
-	return f.Key.Turbine == 0 || f.Key.Turbine == g.Turbine && (f.Key.Sensor == 0 || f.Key.Kind == g.Kind)
-}
+func (f *finding) isOf(g sample.Group) bool { return f.Key.MayRead(g) }
 
 // hasHole reports whether an alert's own sensors have some sort of hole in a span.
 func (f *finding) hasHole(span sample.Span, counts func(series.Hole) bool) bool {
@@ -79,7 +77,7 @@ func (t *task) mayBeOfTheParting(farm *state.State, f *finding, led bool, parted
 		return true
 	}
 	if led {
-		return t.awaitsReview(farm, f, nil)
+		return t.awaitsReview(farm, f, nil) || t.mayBeHeldBack(farm, f)
 	}
 	cameBack := t.isSilence(f) && t.front.heardLate >= f.Time
 	if !cameBack && !t.isGuess(f) {

@@ -126,7 +126,7 @@ func newRun(s *spec, since, warmUp sample.Time, believed, clears []*finding) *ru
 	if s.calm != nil {
 		r.preludes = make([]prelude, len(s.inputs))
 	}
-	r.stages, r.emptyThrough = s.startStages(r.start), sample.Forever
+	r.stages, r.emptyThrough = r.startStages(r.start), sample.Forever
 	var episodes []stage.Episode
 	for key := range r.open {
 		episode := r.episode(key)
@@ -137,12 +137,13 @@ func newRun(s *spec, since, warmUp sample.Time, believed, clears []*finding) *ru
 	return r
 }
 
-// startStages returns a run's, which read their input after some time.
-func (s *spec) startStages(from sample.Time) *stage.Task {
-	stages := s.newStages(from)
-	stages.InForceAt(s.inForce)
-	stages.AddedAt(s.added)
-	stages.ExpireAfter(s.levelledAt, s.before5)
+// startStages returns the run's, which read their input after some time.
+func (r *run) startStages(from sample.Time) *stage.Task {
+	stages := r.newStages(from)
+	stages.InForceAt(r.inForce)
+	stages.AddedAt(r.added)
+	stages.ExpireAfter(r.levelledAt, r.before5)
+	stages.WaitOutHolds(r.heldUntil)
 	stages.HearApart()
 	return stages
 }

@@ -62,6 +62,7 @@ type Runner struct {
 	asleep       atomic.Pointer[sleepers]
 	passes       passes
 	unread       atomic.Pointer[mesh.Unread]
+	holds        atomic.Pointer[state.Holds]
 
 	stirred, unsecured *taskSet
 	sealer             *sealer
@@ -133,7 +134,7 @@ func (r *Runner) Place(farm *state.State, table *route.Table) {
 	for _, slot := range table.Own {
 		t := old.tasks[slot]
 		if t == nil || !t.suits(farm) {
-			t = newTask(r.ctx, &r.passes, farm, table, slot)
+			t = r.newTask(farm, table, slot)
 			t.succeed(old.tasks[slot])
 			started = append(started, t)
 		}
@@ -181,6 +182,7 @@ func (r *Runner) goAll(list []func()) {
 
 // Follow tells the tasks of what the ledger has listed as late since the last call.
 func (r *Runner) Follow(farm *state.State) {
+	r.holds.Store(farm.Holds())
 	r.listed.Store(farm.LateAt)
 	r.Doubt(farm.LateAfter(r.seen.Load()))
 	r.seen.Store(farm.LateAt)

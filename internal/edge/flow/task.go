@@ -63,6 +63,8 @@ type spec struct {
 
 	// hasLacked is set by any run that goes without samples which edges that are away may have.
 	hasLacked *atomic.Bool
+	// holds is the runner's, which follow the ledger's.
+	holds *atomic.Pointer[state.Holds]
 }
 
 // task is one slot at work.
@@ -132,17 +134,17 @@ type input struct {
 	early  []*series.Stretch // The latest pushes, if they start beyond the front's cursor.
 }
 
-func newTask(ctx context.Context, all *passes, farm *state.State, table *route.Table, slot state.Slot) *task {
+func (r *Runner) newTask(farm *state.State, table *route.Table, slot state.Slot) *task {
 	entry, line := farm.Tasks[slot], farm.Lines[slot.Line]
 	rule, cat := farm.RuleOf(entry.Watch)
 	condition := &rule.Plan.Condition
 	t := &task{until: entry.Span.To, shown: map[records.AlertID]bool{}, spec: spec{
 		slot: slot, farm: farm.Farm, rule: rule, catalog: cat, dataFrom: line.DataFrom, inForce: line.Span.From, ownedAt: entry.OwnedAt,
 		began: entry.Began, strays: slices.Clone(entry.Strays), unfit: rule.Plan.Check(cat) != nil, warmUp: condition.WarmUp(),
-		levelledAt: farm.Levelled(), before5: farm.Before5(), hasLacked: new(atomic.Bool),
+		levelledAt: farm.Levelled(), before5: farm.Before5(), hasLacked: new(atomic.Bool), holds: &r.holds,
 	}}
-	t.ctx, t.cancel = context.WithCancel(ctx)
-	t.riding = riding{passes: all, staleLegs: all.begun.Load()}
+	t.ctx, t.cancel = context.WithCancel(r.ctx)
+	t.riding = riding{passes: &r.passes, staleLegs: r.passes.begun.Load()}
 	t.unfit = t.unfit || !new(stage.Guard).Do(func() { t.findInputs(farm, table) })
 	if t.unfit {
 		return t

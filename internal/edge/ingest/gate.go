@@ -45,6 +45,7 @@ const (
 //
 // It is safe for concurrent use. A nil Gate lets everything in.
 type Gate struct {
+	holds     *Holds
 	least     int
 	workedOff func(context.Context)
 	wake      chan struct{}
@@ -74,6 +75,17 @@ func NewGate(processors int, workedOff func(context.Context)) *Gate {
 		least: max(processors, 2) * leastRoom, workedOff: workedOff, wake: make(chan struct{}, 1), waited: map[*Place]bool{}, brokenOff: mesh.Unread{},
 		door: door{knock: make(chan struct{}, 1)},
 	}
+}
+
+// NoteWaitsIn must be called before the gate is used, if at all.
+func (g *Gate) NoteWaitsIn(holds *Holds) { g.holds = holds }
+
+// Holds returns where the edge's servers note whom they keep waiting. It may be nil.
+func (g *Gate) Holds() *Holds {
+	if g == nil {
+		return nil
+	}
+	return g.holds
 }
 
 // Run lets in backlogs, and new connections, until ctx ends.

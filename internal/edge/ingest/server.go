@@ -5,6 +5,7 @@ import (
 	"crypto/tls"
 	"encoding/json"
 	"errors"
+	"fmt"
 	"io"
 	"log/slog"
 	"net"
@@ -79,6 +80,8 @@ func Serve(ctx context.Context, l net.Listener, sink Sink, options Options) {
 		}
 		g := &gateway{Options: options, sink: sink, conn: conn, socket: conn, writing: make(chan struct{}, 1)}
 		g.window.room, g.window.place = make(chan struct{}, 1), options.Gate.NewPlace()
+		g.opened = options.Gate.Holds().Opening()
+		defer g.opened()
 		if err := g.authenticate(ctx, config); err != nil {
 			if !errors.Is(err, io.EOF) && ctx.Err() == nil {
 				options.Counters.Refuse(records.Refused{Protocol: protocol, Reason: "handshake"}, 1, err.Error())
@@ -101,6 +104,8 @@ type gateway struct {
 	// socket is conn, without its TLS.
 	socket net.Conn
 	peer   trust.Identity
+	opened func()
+	caller *Caller
 
 	source     Source
 	catalog    *catalog.Catalog
@@ -228,7 +233,11 @@ func (g *gateway) greet(ctx context.Context, reader *batchproto.Reader) error {
 	case !g.peer.MayPublish(g.Farm, hello.Turbine):
 		return batchproto.Errorf(batchproto.CodeForbidden, "%s may not send for turbine %d of farm %d", g.peer, hello.Turbine, g.Farm)
 	}
-	if err := g.Gate.Admit(ctx, func() bool { return socket.HasEnded(g.socket) }); err != nil {
+	g.opened()
+	g.caller = g.Gate.Holds().Caller(trust.Identity{Name: fmt.Sprint(g.peer.Name, hello.Turbine, hello.Components), Turbines: []int{hello.Turbine}}, g.conn.RemoteAddr().String())
+	admitted := g.caller.Wait()
+	err = g.Gate.Admit(ctx, func() bool { return socket.HasEnded(g.socket) })
+	if admitted(); err != nil {
 		return err
 	}
 	g.source.Turbine, g.fields = hello.Turbine, NewFieldKinds(g.sink, hello.Turbine)
@@ -330,6 +339,7 @@ func (g *gateway) take(ctx context.Context, body []byte) error {
 func (g *gateway) handOn(ctx context.Context, b *batchproto.Batch) error {
 	kinds := g.checker.withFormerIDs(g.spokenFor(sample.KindsOf(g.checker.sent...)), b.Span)
 	canKeep := func() bool { return g.sink.CanKeep(g.source.Turbine, kinds) }
+	defer g.caller.Wait()()
 	if err := g.window.admit(ctx, b.Span, canKeep); err != nil {
 		return err
 	}
@@ -340,6 +350,7 @@ func (g *gateway) handOn(ctx context.Context, b *batchproto.Batch) error {
 	}
 	e := log.Entry{Turbine: g.source.Turbine, Form: log.Batch, Arrived: g.came(b.Span), Span: b.Span, Before: b.Before, Timing: b.Timing, Kinds: kinds, Data: slices.Clone(b.Runs)}
 	defer g.window.place.Leave(e)
+	g.caller.Bring(e)
 	keeping, kept := g.window.add(ctx, b.Span, len(e.Data))
 	if kinds == "" {
 		kept()

@@ -22,34 +22,40 @@ func (d Diary) Listened(span sample.Span, edges int) sample.Spans {
 	}
 	running := d.running(span)
 	for _, quiet := range heard.Holes(span) {
-		if most := running.over(edges / 2).Clip(quiet); len(most) > 0 && most[0].From == quiet.From {
+		if most := running.Over(edges / 2).Clip(quiet); len(most) > 0 && most[0].From == quiet.From {
 			heard = heard.Add(most[0])
 		}
 	}
 	for _, left := range heard.Holes(span) {
-		if left.Len() <= Roaming && running.over(0).Covers(left) {
+		if left.Len() <= Roaming && running.Over(0).Covers(left) {
 			heard = heard.Add(left)
 		}
 	}
 	return heard
 }
 
-// headcount has, at each index, when more edges than that were running.
-type headcount []sample.Spans
+// Headcount has, at each index, when something held of more edges than that.
+type Headcount []sample.Spans
 
-func (h headcount) over(edges int) sample.Spans {
+// Over returns when it held of more than some.
+func (h Headcount) Over(edges int) sample.Spans {
 	if edges >= len(h) {
 		return nil
 	}
 	return h[edges]
 }
 
-func (d Diary) running(span sample.Span) headcount {
+func (d Diary) running(span sample.Span) Headcount {
 	byEdge := map[string]sample.Spans{}
 	for _, life := range d {
 		byEdge[life.Edge] = byEdge[life.Edge].Union(life.Ran.Clip(span))
 	}
-	count := make(headcount, len(byEdge))
+	return CountHeads(byEdge)
+}
+
+// CountHeads takes when something held of each edge.
+func CountHeads(byEdge map[string]sample.Spans) Headcount {
+	count := make(Headcount, len(byEdge))
 	for _, edge := range slices.Sorted(maps.Keys(byEdge)) {
 		carried := byEdge[edge]
 		for i := range count {

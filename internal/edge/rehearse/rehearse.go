@@ -14,6 +14,7 @@ import (
 	"github.com/windsnap/windsnap/internal/edge/route"
 	"github.com/windsnap/windsnap/internal/edge/sched"
 	"github.com/windsnap/windsnap/internal/edge/series"
+	"github.com/windsnap/windsnap/internal/edge/state"
 	"github.com/windsnap/windsnap/internal/rule/plan"
 	"github.com/windsnap/windsnap/internal/rule/stage"
 	"github.com/windsnap/windsnap/internal/sample"
@@ -52,15 +53,16 @@ type Fetch func(ctx context.Context, g sample.Group, span sample.Span, heard boo
 type rehearsal struct {
 	*records.Rehearsal
 	table *route.Table
+	holds *state.Holds
 	fetch Fetch
 }
 
 // Run tries a rule on one turbine after another, until it has done a call's work.
-func Run(ctx context.Context, table *route.Table, fetch Fetch, ask *records.Rehearsal) (*records.Rehearsed, error) {
+func Run(ctx context.Context, table *route.Table, holds *state.Holds, fetch Fetch, ask *records.Rehearsal) (*records.Rehearsed, error) {
 	if table.Catalog.Version != ask.Catalog {
 		return nil, errors.New("the farm has another version of the catalogue: try again in a moment")
 	}
-	r := rehearsal{ask, table, fetch}
+	r := rehearsal{ask, table, holds, fetch}
 	partitions := map[int][]stage.Partition{}
 	var turbines []int
 	for _, p := range stage.Partitions(&ask.Condition, table.Catalog, table.Farm) {
@@ -146,6 +148,8 @@ func (r *rehearsal) play(ctx context.Context, partitions []stage.Partition, span
 		task.KeepNothing()
 		task.InForceAt(r.began())
 		task.HearApart()
+		inputs := task.Inputs()
+		task.WaitOutHolds(func(key plan.Key, due sample.Time) sample.Time { return r.holds.Until(inputs, key, due) })
 		tasks = append(tasks, task)
 	}
 	if r.Records != nil {

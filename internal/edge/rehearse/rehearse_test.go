@@ -13,6 +13,7 @@ import (
 	"github.com/windsnap/windsnap/internal/catalog"
 	"github.com/windsnap/windsnap/internal/edge/route"
 	"github.com/windsnap/windsnap/internal/edge/series"
+	"github.com/windsnap/windsnap/internal/edge/state"
 	"github.com/windsnap/windsnap/internal/rule/lang"
 	"github.com/windsnap/windsnap/internal/sample"
 	"github.com/windsnap/windsnap/internal/snapshot/records"
@@ -30,7 +31,7 @@ func dropped(_ context.Context, _ sample.Group, span sample.Span, _ bool, _ uint
 
 func try(t *testing.T, text string, back sample.Time, from int) (*records.Rehearsed, error) {
 	condition := lang.Check(text, table.Catalog, nil).Plan.Condition
-	return Run(t.Context(), table, dropped, &records.Rehearsal{Condition: condition, Catalog: table.Catalog.Version, Span: sample.Span{From: now - back, To: now}, From: from})
+	return Run(t.Context(), table, new(state.Holds), dropped, &records.Rehearsal{Condition: condition, Catalog: table.Catalog.Version, Span: sample.Span{From: now - back, To: now}, From: from})
 }
 
 func TestEveryTurbineIsTriedOnce(t *testing.T) {
@@ -86,7 +87,7 @@ func TestAFaultFromBeforeTheSpanIsToldOf(t *testing.T) {
 	condition := lang.Check("read gearbox oil temp | only turbines 3 | alert if above 95 for 10s | clear below 90", table.Catalog, nil).Plan.Condition
 	ask := &records.Rehearsal{Condition: condition, Catalog: table.Catalog.Version, Span: sample.Span{From: now - sample.Minute, To: now}}
 	for end, want := range map[sample.Time]int{sample.Forever: 1, now - 30*sample.Second: 1, now - 2*sample.Minute: 0} {
-		if got := must.Get(Run(t.Context(), table, highUntil(end), ask)).Places[0]; got.Active != want || got.Alerts != 0 {
+		if got := must.Get(Run(t.Context(), table, new(state.Holds), highUntil(end), ask)).Places[0]; got.Active != want || got.Alerts != 0 {
 			t.Errorf("a fault that ends at %v gave %+v, want %d active", end, got, want)
 		}
 	}
@@ -119,7 +120,7 @@ func TestAHoldLongerThanTheDataIsNotTested(t *testing.T) {
 		condition := lang.Check("read gearbox oil temp | only turbines 3 | "+test, table.Catalog, nil).Plan.Condition
 		ask := &records.Rehearsal{Condition: condition, Catalog: table.Catalog.Version, Span: sample.Span{From: now - sample.Minute, To: now}}
 		for _, farm := range []*route.Table{young, table} {
-			if got := must.Get(Run(t.Context(), farm, lastMinutes, ask)).Places[0]; got.Tested != want {
+			if got := must.Get(Run(t.Context(), farm, new(state.Holds), lastMinutes, ask)).Places[0]; got.Tested != want {
 				t.Errorf("%s: got %+v", test, got)
 			}
 		}
@@ -144,7 +145,7 @@ func TestOnlyTheGoodSamplesOfARulesOwnSensorsAreItsInput(t *testing.T) {
 	for sensor, want := range map[string]float64{"1": 60, "2": 8, "3": 5} {
 		condition := lang.Check("read gearbox bearing temp "+sensor+" | only turbines 3 | alert if above 95 for 20s", table.Catalog, nil).Plan.Condition
 		ask := &records.Rehearsal{Condition: condition, Catalog: table.Catalog.Version, Span: sample.Span{From: now - sample.Minute, To: now}}
-		if got := must.Get(Run(t.Context(), table, fetch, ask)).Places[0]; math.Round(60*got.Input) != want || got.Tested != (want == 60) {
+		if got := must.Get(Run(t.Context(), table, new(state.Holds), fetch, ask)).Places[0]; math.Round(60*got.Input) != want || got.Tested != (want == 60) {
 			t.Errorf("sensor %s: got %+v, want %v s of input", sensor, got, want)
 		}
 	}

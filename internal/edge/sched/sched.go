@@ -49,6 +49,9 @@ func (s *Scheduler) Reserve(who any) {
 // SetBehind keeps a processor for each of some backlogs that the farm is holding back. Those wait at their gateways, where no queue shows them.
 func (s *Scheduler) SetBehind(backlogs int) { s.step(func(q *queue) { q.behind = backlogs }) }
 
+// IsCrowded reports whether work that takes no turns is waiting for a processor.
+func (s *Scheduler) IsCrowded() bool { return s.crowd() > 2*s.queue.cores }
+
 // step changes the queue, and hands out the turns that it then gives.
 func (s *Scheduler) step(change func(*queue)) {
 	s.mu.Lock()

@@ -279,3 +279,8 @@ type Key struct {
 	Kind    sample.KindID
 	Sensor  int // The sensor's index plus one; zero for any merged key.
 }
+
+// MayRead reports whether a group may have sensors that lie behind the key.
+func (k Key) MayRead(g sample.Group) bool {
+	return k.Turbine == 0 || k.Turbine == g.Turbine && (k.Sensor == 0 || k.Kind == g.Kind)
+}

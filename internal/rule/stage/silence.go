@@ -21,6 +21,7 @@ type silence struct {
 	edge      sample.Time // The last start or end of a lost span that was passed.
 	keys      []silentKey
 	lulls     lulls
+	heldUntil func(key int, due sample.Time) sample.Time // It may be nil.
 }
 
 type silentKey struct {
@@ -28,7 +29,14 @@ type silentKey struct {
 	heard comeback
 	// mayBeHeard takes the time in which the farm was deaf as heard.
 	mayBeHeard comeback
-	tallies    []tally // By test.
+	tallies    []tally // By test, as are delays.
+	delays     []postponement
+}
+
+// postponement is when a count that runs out at due is met. isOver says that it has been.
+type postponement struct {
+	due, until sample.Time
+	isOver     bool
 }
 
 // comeback follows whether a key has been back from its tests of silence for long enough to end an episode.
@@ -62,6 +70,7 @@ func newSilence(l *layout, read *reader, index map[plan.Key]int, from sample.Tim
 	}
 	for i := range s.keys {
 		s.keys[i].tallies = make([]tally, len(l.cond.Tests))
+		s.keys[i].delays = make([]postponement, len(l.cond.Tests))
 	}
 	return s
 }
@@ -90,6 +99,31 @@ func (t *Task) AddedAt(added map[plan.Key]sample.Time) {
 			s.edge, s.excused[column] = max(s.edge, since), max(s.excused[column], since)
 		}
 	}
+}
+
+// WaitOutHolds puts off each silence that falls due while its source is held back. heldUntil returns the end of that, or else due.
+// It is asked again at that end, which may have moved on. The count does not start afresh, or holds could hide a long one for ever.
+func (t *Task) WaitOutHolds(heldUntil func(key plan.Key, due sample.Time) sample.Time) {
+	if d := t.detector; d.silence != nil {
+		d.silence.heldUntil = func(key int, due sample.Time) sample.Time { return heldUntil(d.episodes[key].Key, due) }
+	}
+}
+
+// isHeld reports whether a count that has run out is still put off at t.
+func (s *silence) isHeld(key int, d *postponement, due, t sample.Time) bool {
+	if d.due != due {
+		*d = postponement{due: due}
+	}
+	if s.heldUntil == nil || d.isOver {
+		return false
+	}
+	if t >= d.until {
+		d.until = s.heldUntil(key, due)
+	}
+	if d.isOver = t >= d.until; !d.isOver {
+		s.edge = max(s.edge, t)
+	}
+	return !d.isOver
 }
 
 // Sensors lists those that the rule reads in this task.
@@ -195,7 +229,7 @@ func (s *silence) tick(key int, t, opened sample.Time) (tests verdict) {
 		if test.Check != plan.Silent || opened > t {
 			continue
 		}
-		met := t-k.since >= s.cond.QuietFor(test)
+		met := t-k.since >= s.cond.QuietFor(test) && !s.isHeld(key, &k.delays[i], k.since+s.cond.QuietFor(test), t)
 		reporting = reporting && t-heard < s.cond.QuietFor(test)
 		mayBeReporting = mayBeReporting && t-max(heard, deaf) < s.cond.QuietFor(test)
 		if test.Times > 0 {

@@ -66,6 +66,7 @@ func (a *audit) fetchUnjudged() {
 }
 
 // takeCoverage notes the spans that a budget has left unjudged. Those of a lost disk or a deaf farm must be true, and excuse no missed alert.
+// One in which a gateway was held back must be true too, and only puts a silence off.
 func (a *audit) takeCoverage(rule int, farm *api.FarmCoverage) {
 	key := [2]int{farm.Farm, rule}
 	a.began[key] = sample.Time(farm.Since)
@@ -77,7 +78,9 @@ func (a *audit) takeCoverage(rule int, farm *api.FarmCoverage) {
 	for _, span := range farm.Unjudged {
 		switch {
 		case lostDisks.Covers(spanOf(span)):
-		case isZero(a.holdMB) || !a.mayBeUnheard(farm.Farm, rule).Covers(spanOf(span)):
+		case !isZero(a.holdMB) && a.mayBeUnheard(farm.Farm, rule).Union(a.mayBeHeld(farm.Farm, rule)).Covers(spanOf(span)):
+			a.held[key] = a.held[key].Union(sample.Spans{spanOf(span)}.Minus(a.mayBeHeld(farm.Farm, rule).Holes(spanOf(span))))
+		default:
 			a.unjudged[key] = a.unjudged[key].Add(spanOf(span))
 		}
 	}

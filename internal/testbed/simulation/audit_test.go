@@ -24,7 +24,8 @@ type audit struct {
 	violations []string
 	isForged   bool                    // It is of a forgery, so every check runs.
 	faulted    map[[2]string]bool      // By alert and promise.
-	unjudged   map[[2]int]sample.Spans // By farm and rule.
+	unjudged   map[[2]int]sample.Spans // By farm and rule, as is held.
+	held       map[[2]int]sample.Spans
 	predated   map[[2]int]*api.Predated
 	ambiguous  map[[2]int][]api.Ambiguous
 	began      map[[2]int]sample.Time
@@ -39,7 +40,7 @@ type ruleAt struct {
 func (r *run) newAudit() *audit {
 	a := &audit{run: r, horizon: sample.Now() - 5*second, runs: map[ruleAt]*offline{}, reachedBy: map[*sensor][]sample.Time{}, faulted: map[[2]string]bool{}}
 	a.unjudged, a.stamped = map[[2]int]sample.Spans{}, map[*sensor]map[sample.Time][]*reading{}
-	a.ambiguous = map[[2]int][]api.Ambiguous{}
+	a.ambiguous, a.held = map[[2]int][]api.Ambiguous{}, map[[2]int]sample.Spans{}
 	a.predated, a.began = map[[2]int]*api.Predated{}, map[[2]int]sample.Time{}
 	for _, h := range r.habits() {
 		a.horizon = min(a.horizon, sample.Now()-5*second-h.every)

@@ -1,6 +1,7 @@
 package simulation
 
 import (
+	"cmp"
 	"slices"
 
 	"github.com/windsnap/windsnap/internal/rule/plan"
@@ -18,6 +19,28 @@ func (a *audit) mayBeUnheard(farm, rule int) (spans sample.Spans) {
 		}
 	}
 	return spans
+}
+
+// mayBeHeld returns when a rule may say that it has put a silence off: while a farm in trouble kept a gateway's samples
+// waiting for a second or more, and for as long again, up to the 10 s that one gets to try again.
+func (a *audit) mayBeHeld(farm, rule int) (spans sample.Spans) {
+	if !a.ruleOn(farm, a.textOf(rule)).Silent() {
+		return nil
+	}
+	var waits sample.Spans
+	for _, s := range a.sent.sensors {
+		for _, x := range s.readings {
+			if s.Farm == farm && x.sent != 0 {
+				waits.Put(sample.Span{From: x.sent - 1, To: cmp.Or(x.acked, x.abandoned, a.horizon) + beat})
+			}
+		}
+	}
+	for _, wait := range waits {
+		if wait.Len() >= second {
+			spans = spans.Add(sample.Span{From: wait.From, To: wait.To + min(wait.Len(), 10*second)})
+		}
+	}
+	return spans.Minus(a.troubled(farm).Union(a.severalAway(farm)).Holes(sample.Span{To: sample.Forever}))
 }
 
 // unwritten is how much older than a stop the ledger's last command, or a diary's last line, may be.

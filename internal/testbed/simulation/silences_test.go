@@ -155,6 +155,11 @@ func (s *silences) checkNoneIsMissed() {
 
 // wantActive wants an alert to be active from the start of a span. A farm in trouble may date it later in the span.
 func (s *silences) wantActive(quiet, due sample.Span) {
+	for _, held := range s.held[[2]int{s.farm, s.rule}] {
+		if !held.Clip(sample.Span{From: due.From - beat, To: due.From + beat}).Empty() {
+			due.From = max(due.From, held.To)
+		}
+	}
 	if due.Len() < beat+second || !s.isJudged(s.farm, s.rule, due.From) {
 		return
 	}

@@ -58,6 +58,13 @@ func (w *Write) wasGivenUp() bool {
 	}
 }
 
+// noteStayed tells the write's caller if its gateway has waited out a long stall.
+func (w *Write) noteStayed() {
+	if w.woke-w.Came >= ingest.LongStall && w.Arrived-w.woke <= onWaking && !w.wasGivenUp() {
+		w.Caller.WasUnread(sample.Span{From: w.Came, To: w.Arrived + onWaking})
+	}
+}
+
 // isStale reports whether a write has lain unread for long, and is no sign that its gateway is still sending.
 func (w *Write) isStale() bool { return w.woke-w.Came >= ingest.LongStall && w.wasGivenUp() }
 

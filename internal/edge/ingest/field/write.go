@@ -42,6 +42,8 @@ type Write struct {
 	Paced bool
 	// Unawaited says that its gateway gets no answer to it.
 	Unawaited bool
+	// Caller, if set, is told what the write has brought.
+	Caller *ingest.Caller
 
 	in          *Inputs
 	protocol    string

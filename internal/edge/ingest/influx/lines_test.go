@@ -14,7 +14,7 @@ const stopCommand sample.KindID = 47
 
 // take commits a body, and returns the number of refusals.
 func take(t *testing.T, farm *ingesttest.Log, body string) int {
-	_, refused, err := newHandler(farm.Field()).commit(t.Context(), t.Context(), ingesttest.Gateway, "", newLines([]byte(body), sample.Millisecond, new(point)), 0, nil, false)
+	_, refused, err := newHandler(farm.Field()).commit(t.Context(), t.Context(), ingesttest.Gateway, "", newLines([]byte(body), sample.Millisecond, new(point)), 0, nil, nil, false)
 	if err != nil {
 		t.Fatal(err)
 	}

@@ -49,11 +49,14 @@ func Serve(ctx context.Context, l net.Listener, config *tls.Config, inputs *fiel
 		Handler: newHandler(inputs), ReadTimeout: patience, WriteTimeout: 30 * time.Second, IdleTimeout: 2 * time.Minute, MaxHeaderBytes: 16 << 10,
 		BaseContext: func(net.Listener) context.Context { return ctx }, ErrorLog: slog.NewLogLogger(inputs.Log.Handler(), slog.LevelInfo),
 		ConnContext: func(ctx context.Context, socket net.Conn) context.Context {
-			conn := &connection{made: sample.Now()}
+			conn := &connection{made: sample.Now(), opened: inputs.Gate.Holds().Opening()}
 			open.Store(socket, conn)
 			return context.WithValue(ctx, connectionKey{}, conn)
 		},
 		ConnState: func(socket net.Conn, state http.ConnState) {
+			if conn, ok := open.Load(socket); ok && state != http.StateNew {
+				conn.(*connection).opened()
+			}
 			if state != http.StateClosed {
 				return
 			}
@@ -74,6 +77,7 @@ type connectionKey struct{}
 
 type connection struct {
 	made      sample.Time
+	opened    func()
 	certified trust.Identity
 	// place is nil before the first write, and while one is using it.
 	place atomic.Pointer[ingest.Place]
@@ -167,6 +171,8 @@ func (h *handler) write(w http.ResponseWriter, r *http.Request) {
 		h.refuse(w, who, why)
 		return
 	}
+	caller := h.inputs.Gate.Holds().Caller(who, r.RemoteAddr)
+	defer caller.Wait()()
 	conn := connectionOf(r)
 	place := conn.place.Swap(nil)
 	from := ingest.SenderAt(who.Name, r.RemoteAddr)
@@ -177,7 +183,7 @@ func (h *handler) write(w http.ResponseWriter, r *http.Request) {
 		place.Expect(room.body.Len() / textPerByte)
 	}
 	defer conn.place.Store(place)
-	problems, refused, err := h.commit(r.Context(), turn, who, cmp.Or(query.Get("bucket"), query.Get("db")), newLines(room.body.Bytes(), unit, &room.point), conn.made, place, h.paces.IsPaced(from))
+	problems, refused, err := h.commit(r.Context(), turn, who, cmp.Or(query.Get("bucket"), query.Get("db")), newLines(room.body.Bytes(), unit, &room.point), conn.made, place, caller, h.paces.IsPaced(from))
 	if err != nil || place.HasBacklog() {
 		h.paces.NoteWait(from, began)
 	}
@@ -198,7 +204,7 @@ func (h *handler) write(w http.ResponseWriter, r *http.Request) {
 }
 
 // commit returns when two disks have all of a body that was not refused. It waits for its first turn only until another context ends.
-func (h *handler) commit(ctx, turn context.Context, who trust.Identity, bucket string, body *lines, connected sample.Time, place *ingest.Place, paced bool) (problems []field.Problem, refused int, err error) {
+func (h *handler) commit(ctx, turn context.Context, who trust.Identity, bucket string, body *lines, connected sample.Time, place *ingest.Place, caller *ingest.Caller, paced bool) (problems []field.Problem, refused int, err error) {
 	var waits []func() error
 	for more := true; more; {
 		var write *field.Write
@@ -210,7 +216,7 @@ func (h *handler) commit(ctx, turn context.Context, who trust.Identity, bucket s
 		}
 		write.ReadOn(connected, ctx.Done())
 		write.OnLeg(bucket)
-		write.Paced = paced
+		write.Paced, write.Caller = paced, caller
 		more = body.decode(write)
 		found, n := write.Problems()
 		problems = append(problems, found...)

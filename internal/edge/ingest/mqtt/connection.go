@@ -48,6 +48,7 @@ type connection struct {
 	commits chan commit
 	room    *semaphore.Weighted // Of maxCommitBytes.
 	place   *ingest.Place
+	caller  *ingest.Caller
 	pace    pace
 	lull    lull
 	// gatherUntil is the earliest that the decoder takes its next messages.
@@ -58,7 +59,8 @@ type connection struct {
 	// patient ends, with inUse at the latest, once a message at QoS 0 may have arrived. No group then waits past longestUnread.
 	patient     context.Context
 	endPatience context.CancelFunc
-	handed      chan struct{} // Closed once the last commit has begun.
+	handed      chan struct{}   // Closed once the last commit has begun.
+	stays       context.Context // It ends when there is no more to read.
 
 	mu             sync.Mutex
 	takenAt, endBy time.Time // Set by a takeover.
@@ -77,6 +79,7 @@ func newConnection(s *session) *connection {
 	return &connection{
 		session: s, waiting: newUndecoded(), commits: make(chan commit, maxCommits),
 		room: semaphore.NewWeighted(maxCommitBytes), handed: make(chan struct{}), place: s.inputs.Gate.NewPlace(),
+		caller: s.inputs.Gate.Holds().Caller(s.who, s.conn.RemoteAddr().String()),
 	}
 }
 
@@ -95,9 +98,12 @@ func (c *connection) serve(ctx context.Context, connected *clients, accepted pac
 	c.lull.since = sample.Now()
 	c.tell(c.appendPacket(nil, accepted))
 
+	var leave context.CancelFunc
+	c.stays, leave = context.WithCancel(ctx)
 	var readErr error
 	var others sync.WaitGroup
 	others.Go(func() {
+		defer leave()
 		defer close(c.hungUp)
 		readErr = c.read()
 	})
@@ -129,6 +135,7 @@ func (c *connection) awaitAdmission(ctx context.Context) error {
 	if c.inputs.Gate.TryAdmit() {
 		return nil
 	}
+	defer c.caller.Wait()()
 	silent, stop := context.WithCancel(ctx)
 	defer stop()
 	_ = c.conn.SetReadDeadline(time.Time{}) // If it fails, so does the read.
@@ -265,6 +272,7 @@ func (c *connection) tell(packets []byte) {
 }
 
 func (c *connection) decodeGroup(ctx context.Context, g group) error {
+	defer c.caller.Wait()()
 	for rest := g.packets; len(rest) > 0; {
 		size := int64(g.size)
 		if err := c.room.Acquire(ctx, size); err != nil {
@@ -274,7 +282,7 @@ func (c *connection) decodeGroup(ctx context.Context, g group) error {
 		if err != nil {
 			return err
 		}
-		w.Paced = c.pace.isTheFarms()
+		w.Paced, w.Caller = c.pace.isTheFarms(), c.caller
 		c.opening.isOver = c.lull.end(min(c.inputs.Stalls.UnreadSince(), sample.At(g.read))) > openingPause || c.opening.isOver
 		rest, err = c.handle(w, rest)
 		w.Unawaited = len(c.out) == 0
@@ -300,13 +308,23 @@ func (c *connection) beginInTime(g *group) (*field.Write, error) {
 	return field.InTurnOrWithout(inTime, c.place, c.begin)
 }
 
+// awaitCommit counts as the client's wait if it is owed an answer, and for as long as it stays.
+func (c *connection) awaitCommit(next commit) error {
+	if next.size > 0 && len(next.answers) > 0 {
+		done := sync.OnceFunc(c.caller.Wait())
+		defer done()
+		defer context.AfterFunc(c.stays, done)()
+	}
+	return next.wait()
+}
+
 // answer closes the socket at the first commit that fails, so that the client sends again all
 // that it has no answer to.
 func (c *connection) answer() {
 	var failed, deaf error
 	for next := range c.commits {
 		c.place.SetUnanswered(next.began)
-		err := next.wait()
+		err := c.awaitCommit(next)
 		c.place.SetUnanswered(0)
 		if c.room.Release(next.size); next.began != 0 {
 			c.lull.answer()

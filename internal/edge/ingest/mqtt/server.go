@@ -33,8 +33,9 @@ func Serve(ctx context.Context, l net.Listener, config *tls.Config, inputs *fiel
 		conn := accepted.(politeConn)
 		s := &session{inputs: inputs, conn: conn, codec: codec{reader: bufio.NewReaderSize(conn, 32<<10)}}
 		s.sparkplug.all = all
+		opened := inputs.Gate.Holds().Opening()
 		connack, err := s.connect()
-		if err == nil {
+		if opened(); err == nil {
 			err = newConnection(s).serve(ctx, connected, connack)
 		}
 		if errors.Is(err, errMalformed) {
