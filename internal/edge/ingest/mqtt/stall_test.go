@@ -6,6 +6,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/windsnap/windsnap/internal/edge/ingest"
 	"github.com/windsnap/windsnap/internal/edge/ingest/field"
 	"github.com/windsnap/windsnap/internal/edge/log"
 	"github.com/windsnap/windsnap/internal/sample"
@@ -198,4 +199,26 @@ func TestNamedChangesThatWereGivenUpAreFromBeforeWhatWasSentElsewhere(t *testing
 			t.Errorf("the changes are %s", got)
 		}
 	})
+}
+
+func TestAGatewayThatWaitsOutAFreezeWasHeldBackUnlessItHasLeft(t *testing.T) {
+	for _, hasLeft := range []bool{false, true} {
+		onBench(t, func(b *bench) {
+			holds, hungUp := ingest.NewHolds(b.inputs.Stalls), make(chan struct{})
+			if hasLeft {
+				close(hungUp)
+			}
+			froze := b.inputs.Stalls.UnreadSince()
+			time.Sleep(20 * time.Second)
+			w, err := b.inputs.NewWrite(protocol, b.who)
+			must(b, err)
+			w.Caller = holds.Caller(b.who, "")
+			w.ReadOn(b.connected, hungUp)
+			must(b, w.Start(b.Context())())
+			held := holds.Unlisted()[ingest.Held{Turbine: 1}]
+			if held.Covers(sample.Span{From: froze + sample.Second, To: froze + 20*sample.Second}) == hasLeft {
+				t.Errorf("it has left: %v; it was held back in %v", hasLeft, held)
+			}
+		})
+	}
 }

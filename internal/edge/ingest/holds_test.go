@@ -1,0 +1,99 @@
+package ingest_test
+
+import (
+	"fmt"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/windsnap/windsnap/internal/edge/ingest"
+	"github.com/windsnap/windsnap/internal/edge/log"
+	"github.com/windsnap/windsnap/internal/net/trust"
+	"github.com/windsnap/windsnap/internal/sample"
+)
+
+// holdRig is an edge with one gateway, which may send for turbine 7.
+type holdRig struct {
+	*ingest.Holds
+	*ingest.Caller
+	start sample.Time
+}
+
+// send has a message wait for its answer. Its samples end so many seconds after the start.
+func (r *holdRig) send(end float64, wait time.Duration) {
+	defer r.Wait()()
+	r.Bring(log.Entry{Turbine: 7, Span: sample.Span{To: r.start + sample.Time(end*float64(sample.Second))}, Kinds: sample.KindsOf(2)})
+	time.Sleep(wait)
+}
+
+func (r *holdRig) look(times int, isCrowded bool) {
+	for range times {
+		r.Look(isCrowded)
+		time.Sleep(time.Second)
+	}
+}
+
+func TestWhenAGatewayIsHeldBack(t *testing.T) {
+	for name, c := range map[string]struct {
+		story func(r *holdRig)
+		want  string
+	}{
+		"quick answers":   {func(r *holdRig) { r.send(0, 900*time.Millisecond) }, ""},
+		"one slow answer": {func(r *holdRig) { r.send(0, 3*time.Second) }, "turbine 7 kinds 04 from 1 to 6;"},
+		"it goes on live": {func(r *holdRig) { r.send(0, 3*time.Second); r.send(3, 0) }, "turbine 7 kinds 04 from 1 to 3;"},
+		"each slow answer brings all that was due": {func(r *holdRig) {
+			r.send(0, 2*time.Second)
+			r.send(2, 2*time.Second)
+			r.send(4, 0)
+		}, "turbine 7 kinds 04 from 1 to 2;turbine 7 kinds 04 from 3 to 4;"},
+		"it sends the same again": {func(r *holdRig) {
+			for range 10 {
+				r.send(0, 3*time.Second)
+			}
+		}, "turbine 7 kinds 04 from 1 to 40;"},
+		"a backlog gains on the clock": {func(r *holdRig) {
+			for i := range 20 {
+				r.send(float64(i-100), 500*time.Millisecond)
+			}
+		}, ""},
+		"a backlog falls further behind": {func(r *holdRig) {
+			for i := range 8 {
+				r.send(float64(i)/10-100, 500*time.Millisecond)
+			}
+		}, "turbine 7 kinds 04 from 1 to 8;"},
+		"it waits to be let in": {func(r *holdRig) {
+			defer r.Wait()()
+			time.Sleep(2 * time.Second)
+		}, "turbine 7 kinds  from 1 to 4;"},
+		"a client is slow to connect": {func(r *holdRig) {
+			defer r.Opening()()
+			r.look(5, false)
+		}, ""},
+		"the edge is busy, and lets all in": {func(r *holdRig) {
+			r.Opening()()
+			r.look(5, true)
+		}, ""},
+		"the edge is too busy for that": {func(r *holdRig) {
+			defer r.Opening()()
+			r.look(5, true)
+		}, "turbine 0 kinds  from 1 to 9;"},
+	} {
+		synctest.Test(t, func(t *testing.T) {
+			var stalls ingest.Stalls
+			defer stalls.Watch(t.Context())()
+			r := &holdRig{Holds: ingest.NewHolds(&stalls), start: sample.Now()}
+			r.Caller = r.Holds.Caller(trust.Identity{Name: "gateway", Turbines: []int{7}}, "10.0.0.1:5")
+			c.story(r)
+			r.look(20, false)
+			got, unlisted := "", r.Unlisted()
+			for who, spans := range unlisted {
+				for _, span := range spans {
+					got += fmt.Sprintf("turbine %d kinds %x from %g to %g;", who.Turbine, string(who.Kinds), (span.From - r.start).Seconds(), (span.To - r.start).Seconds())
+				}
+			}
+			if r.Listed(unlisted); got != c.want || len(r.Unlisted()) > 0 {
+				t.Errorf("%s: it has %q, want %q", name, got, c.want)
+			}
+		})
+	}
+}

@@ -1,0 +1,37 @@
+package state_test
+
+import (
+	"testing"
+
+	"github.com/windsnap/windsnap/internal/edge/state"
+	"github.com/windsnap/windsnap/internal/rule/plan"
+	"github.com/windsnap/windsnap/internal/sample"
+)
+
+func TestWhoseSilenceAHoldPutsOff(t *testing.T) {
+	own, other := sample.KindsOf(1), sample.KindsOf(2)
+	groups, key := []sample.Group{{Turbine: 1, Kind: 1}, {Turbine: 2, Kind: 1}}, plan.Key{Turbine: 1}
+	for _, c := range []struct {
+		keys   []state.Outage
+		isHeld bool
+	}{
+		{[]state.Outage{state.HeldBack(1, own)}, true},
+		{[]state.Outage{state.HeldBack(1, "")}, true},
+		{[]state.Outage{state.HeldBack(0, "")}, true},
+		{[]state.Outage{state.HeldBack(1, other), state.HeldBack(2, own), {Turbine: 1, Cause: state.NotConnected}}, false},
+		{[]state.Outage{state.LegHeldBack("a", 1, own)}, false},
+		{[]state.Outage{state.LegHeldBack("a", 1, own), state.LegHeldBack("b", 1, own)}, true},
+		{[]state.Outage{state.Starved("a")}, false},
+		{[]state.Outage{state.Starved("a"), state.Starved("b")}, true},
+	} {
+		s := state.New(1)
+		s.View.Edges, s.Outages = map[string]state.Member{"a": {}, "b": {}, "c": {}, "d": {}}, state.Outages{}
+		for _, key := range c.keys {
+			s.Outages[key] = sample.Spans{{From: 10, To: 20}}
+		}
+		holds := s.Holds()
+		if (holds.Until(groups, key, 15) == 20) != c.isHeld || holds.Until(groups, key, 5) != 5 {
+			t.Errorf("%+v: a silence that is due at 15 waits until %d", c.keys, holds.Until(groups, key, 15))
+		}
+	}
+}
