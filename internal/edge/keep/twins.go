@@ -6,7 +6,6 @@ import (
 	"sync"
 
 	"github.com/windsnap/windsnap/internal/edge/log"
-	"github.com/windsnap/windsnap/internal/edge/presence"
 	"github.com/windsnap/windsnap/internal/edge/series"
 	"github.com/windsnap/windsnap/internal/sample"
 )
@@ -40,8 +39,6 @@ type first struct {
 	held  *held
 	span  sample.Span // The entry's, for a quick search.
 	lane  sample.Kinds
-	// isAhead says that its arrival lay in the farm's future, by more than an edge's clock may be wrong.
-	isAhead bool
 	// mayDiffer says that an earlier one may have another sample for some sensor and time of its.
 	mayDiffer bool
 }
@@ -93,7 +90,7 @@ func (k *Keeper) holdTwin(e *log.Entry, h *held) {
 		if !series.Repeats(rest, e) {
 			rest.ID = e.ID.OfPart(rest.Data)
 		}
-		f.keepInOrder(rest)
+		f.keepInOrder(rest, k.Mesh.FarmTime())
 		own := h
 		if awaited != nil { // Its sender waits for those too.
 			own = new(*h)
@@ -111,7 +108,7 @@ func (k *Keeper) holdTwin(e *log.Entry, h *held) {
 
 // remember takes an entry that is in the log, and is on its way to a second disk.
 func (k *Keeper) remember(f *firsts, e *log.Entry, h *held, mayDiffer bool) {
-	one := first{e, h, e.Span, laneOf(k.table.Load(), e).Kinds, e.Arrived > k.Mesh.FarmTime()+presence.ClockLimit, mayDiffer}
+	one := first{e, h, e.Span, laneOf(k.table.Load(), e).Kinds, mayDiffer}
 	place, _ := f.placeOf(h.stamp)
 	f.logged, f.bytes = slices.Insert(f.logged, place, one), f.bytes+len(e.Data)
 }
@@ -121,10 +118,14 @@ func (f *firsts) placeOf(stamp log.Stamp) (place int, has bool) {
 }
 
 // keepInOrder has an entry arrive no earlier than the samples that it follows. Its edge may have read it first, and been slower to offer it.
-// Samples that arrive out of their order look like a clock's step. But one that followed a fast edge's arrival would not be heard until then.
-func (f *firsts) keepInOrder(e *log.Entry) {
+// Samples that arrive out of their order look like a clock's step. But all that followed a fast edge's arrival would not be heard until then,
+// so one that lies in the farm's future is set back. The farm's time may be too early, so it goes no further than its samples' own.
+func (f *firsts) keepInOrder(e *log.Entry, now sample.Time) {
+	if now = max(now, e.Span.To); e.Arrived > now+series.Timely {
+		e.Arrived = now
+	}
 	for _, one := range slices.Backward(f.logged) {
-		if one.entry.Kinds.Meets(e.Kinds) && !one.isAhead {
+		if one.entry.Kinds.Meets(e.Kinds) {
 			if one.entry.Span.To < e.Span.To {
 				e.Arrived = max(e.Arrived, one.entry.Arrived+1)
 			}

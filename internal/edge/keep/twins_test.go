@@ -77,27 +77,26 @@ func TestATwinsSamplesAreLoggedOnceAndAcknowledgedFromTwoDisks(t *testing.T) {
 }
 
 func TestATwinsArrivalsAreKeptInOrderButDoNotFollowAFastEdge(t *testing.T) {
-	for _, c := range []struct {
-		ahead      sample.Time
-		pause      time.Duration
-		isFollowed bool
-	}{{0, 0, true}, {2 * sample.Second, 0, true}, {8 * sample.Second, 0, false}, {8 * sample.Second, 4 * time.Second, false}, {60 * sample.Second, 0, false}} {
-		story(t, func(f *farm) {
-			origin, start := sample.Now()-sample.Second, sample.Now()
-			f.sendTwinAt(start, "a", origin, 1, 10)
-			f.sendTwinAt(start+c.ahead+sample.Millisecond, "c", origin, 11, 20)
-			time.Sleep(c.pause)
-			last := f.sendTwinAt(start-sample.Millisecond, "b", origin, 21, 30) // Its edge was slow to offer it.
+	for _, ahead := range []sample.Time{0, 200 * sample.Millisecond, 2 * sample.Second, 4 * sample.Second, 8 * sample.Second, 60 * sample.Second} {
+		for _, pause := range []time.Duration{0, 4 * time.Second} {
+			story(t, func(f *farm) {
+				origin, start := sample.Now()-sample.Second, sample.Now()
+				f.sendTwinAt(start, "a", origin, 1, 10)
+				fast := f.sendTwinAt(start+ahead+sample.Millisecond, "c", origin, 11, 20)
+				offered := sample.Now()
+				time.Sleep(pause)
+				last := f.sendTwinAt(start-sample.Millisecond, "b", origin, 21, 30) // Its edge was slow to offer it.
 
-			want := start + 1
-			if c.isFollowed {
-				want += c.ahead + sample.Millisecond
-			}
-			if got := f.machines["a"].Log.Read(last.query()).Entries; len(got) != 1 {
-				t.Errorf("%+v: the primary has %d entries", c, len(got))
-			} else if got[0].Arrived != want {
-				t.Errorf("%+v: it arrived after %v, want %v", c, time.Duration(got[0].Arrived-start), time.Duration(want-start))
-			}
-		})
+				before, got := f.machines["a"].Log.Read(fast.query()).Entries, f.machines["a"].Log.Read(last.query()).Entries
+				if len(before) != 1 || len(got) != 1 {
+					t.Fatalf("the primary has %d and %d entries", len(before), len(got))
+				}
+				first := before[0].Arrived
+				isKept, isSetBack := first == fast.Arrived, start < first && first <= offered
+				if got[0].Arrived != first+1 || ahead < sample.Second && !isKept || ahead > sample.Second && !isSetBack {
+					t.Errorf("%v s ahead, they arrived after %v and %v", ahead.Seconds(), time.Duration(first-start), time.Duration(got[0].Arrived-start))
+				}
+			})
+		}
 	}
 }

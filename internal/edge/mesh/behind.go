@@ -25,6 +25,12 @@ func (m *Mesh) stepped() sample.Time {
 
 // clockError returns how far most edges in reach agree that this one's clock is ahead, or below zero behind.
 func (m *Mesh) clockError() sample.Time {
+	least, most := m.clockErrors()
+	return min(max(0, least), most)
+}
+
+// clockErrors returns the middle two of how far its clock is ahead of each one in reach. They differ only for an even number of those.
+func (m *Mesh) clockErrors() (least, most sample.Time) {
 	errors, stepped := append(make([]sample.Time, 0, 16), 0), m.stepped()
 	for name, p := range *m.peers.Load() {
 		if name != m.self && p.status.Load() != nil && p.reachable.Load() {
@@ -32,7 +38,7 @@ func (m *Mesh) clockError() sample.Time {
 		}
 	}
 	slices.Sort(errors)
-	return min(max(0, errors[(len(errors)-1)/2]), errors[len(errors)/2])
+	return errors[(len(errors)-1)/2], errors[len(errors)/2]
 }
 
 // watchClock is for Run to call at each beat. Over slow trips nothing shows that a clock is ahead.
@@ -64,5 +70,9 @@ func (m *Mesh) FarAhead() sample.Time {
 	return max(0, m.clockError())
 }
 
-// FarmTime returns the present by most edges in reach. It allows for a step at once, but is too early while statuses that have waited are read.
-func (m *Mesh) FarmTime() sample.Time { return m.clock.wall() - m.clockError() }
+// FarmTime returns the present by most edges in reach, or the earlier if they are evenly split.
+// It allows for a step at once, but is too early while statuses that have waited are read.
+func (m *Mesh) FarmTime() sample.Time {
+	_, ahead := m.clockErrors()
+	return m.clock.wall() - ahead
+}

@@ -108,3 +108,12 @@ func TestTheFarmsTimeDoesNotStepWithOneEdgesClock(t *testing.T) {
 		}
 	})
 }
+
+func TestTheTimeOfAFarmOfTwoIsTheEarlier(t *testing.T) {
+	withClocks(t, []sample.Time{0}, func(m *Mesh, _ *memnet.Host, setAhead func(sample.Time)) {
+		setAhead(60 * sample.Second)
+		if off := m.FarmTime() - sample.Now(); !isAbout(off, 0) {
+			t.Errorf("it is %v s ahead", off.Seconds())
+		}
+	})
+}
