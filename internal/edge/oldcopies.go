@@ -64,7 +64,16 @@ func (s sink) withOldCopiesUnheard(ctx context.Context, table *route.Table, e *l
 			isMissed = true
 		}
 	}
-	if !isMissed || e.Flags != 0 || e.Arrived-e.Span.To <= records.OnTime || table.Deaf.Meets(e.Span) {
+	if !isMissed || table.Deaf.Meets(e.Span) {
+		return e
+	}
+	if onChange := table.OnChange(e.Kinds); series.HasLateLife(e, onChange) {
+		var life series.ShownLife
+		e.ID.Taker = s.boot
+		life.Learn(s.Gather(ctx, series.LifeQuery(e, onChange)), e, onChange)
+		e = life.Take(e, onChange)
+	}
+	if e.Flags != 0 || e.Arrived-e.Span.To <= records.OnTime {
 		return e
 	}
 	var earlier []*log.Entry

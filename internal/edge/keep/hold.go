@@ -120,7 +120,7 @@ func (k *Keeper) hold(e *log.Entry, from sender, copyOf *origin, p patience) boo
 	if len(table.View.Edges) == 1 {
 		defer k.recountIfGrown(table)
 	}
-	if e.Twin && e.Flags == 0 && (h.primary || laneOf(table, e).Standby == k.Self) {
+	if e.Twin && (h.primary || laneOf(table, e).Standby == k.Self) {
 		k.holdTwin(e, h)
 		return false
 	}

@@ -36,7 +36,7 @@ func (k *Keeper) oldCopies(u *unremembered, table *route.Table, e *log.Entry, is
 	if isKnown && e.Span.From >= through {
 		return log.Found{}
 	}
-	query := log.Query{Turbine: e.Turbine, Kinds: periodicOf(table, lane), Span: e.Span, OnlyField: true}
+	query := log.Query{Turbine: e.Turbine, Kinds: lane.Minus(table.OnChange(lane)), Span: e.Span, OnlyField: true}
 	if !isKnown {
 		through = k.loggedThrough(query)
 		u.through[lane] = through
@@ -85,6 +85,18 @@ func withOldCopiesUnheard(rest *log.Entry, id log.ID, old []log.Entry) *log.Entr
 	return series.WithCopiesUnheard(rest, earlier)
 }
 
+// withCopiedLifeUnheard marks the changes and signs of life that the other leg has brought.
+func (k *Keeper) withCopiedLifeUnheard(f *firsts, table *route.Table, e *log.Entry) *log.Entry {
+	if f.lifeFrom == 0 || f.placedAt != table.PlacedAt {
+		f.lifeFrom, f.placedAt = sample.Now(), table.PlacedAt
+	}
+	onChange := table.OnChange(e.Kinds)
+	if e.Span.From < f.lifeFrom+series.CopiesFrom && series.HasLateLife(e, onChange) {
+		f.life.Learn(k.log.Read(series.LifeQuery(e, onChange)).Entries, e, onChange)
+	}
+	return f.life.Take(e, onChange)
+}
+
 // loggedThrough returns the end of the last entry that the log has for a query or any later time, or else the query's start.
 func (k *Keeper) loggedThrough(query log.Query) sample.Time {
 	through := query.Span.From
@@ -93,8 +105,4 @@ func (k *Keeper) loggedThrough(query log.Query) sample.Time {
 		through = max(through, e.Span.To)
 	}
 	return through
-}
-
-func periodicOf(table *route.Table, kinds sample.Kinds) sample.Kinds {
-	return sample.KindsOf(slices.DeleteFunc(slices.Collect(kinds.All()), func(kind sample.KindID) bool { return table.Catalog.Kinds[kind].OnChange })...)
 }

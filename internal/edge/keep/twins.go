@@ -32,6 +32,10 @@ type firsts struct {
 	logged []first
 	bytes  int
 	others unremembered
+	life   series.ShownLife
+	// lifeFrom is when it last saw a lane move. Only the log has the signs of life from before.
+	lifeFrom sample.Time
+	placedAt uint64
 }
 
 type first struct {
@@ -70,15 +74,19 @@ func (f *firsts) forget(now sample.Time) {
 	}
 }
 
-// holdTwin is hold for a twin's periodic entry, at its primary, or at the standby to which it has been diverted (rescue.go).
+// holdTwin is hold for a twin's entry, at its primary, or at the standby to which it has been diverted (rescue.go).
 func (k *Keeper) holdTwin(e *log.Entry, h *held) {
 	now := sample.Now()
 	f := k.twins.of(e.Turbine, now)
 	f.mu.Lock()
 	defer f.mu.Unlock()
 	f.forget(now)
-	rest, awaited, differs := withoutRepeats(e, k.near(f, e))
 	table := k.table.Load()
+	if e.Flags != 0 {
+		k.logAndCopy(withID(k.withCopiedLifeUnheard(f, table, e), e), h, nil)
+		return
+	}
+	rest, awaited, differs := withoutRepeats(e, k.near(f, e))
 	var old log.Found
 	if rest != nil {
 		if old = k.oldCopies(&f.others, table, rest, h.primary); k.recall(f, old, h) {
@@ -86,10 +94,7 @@ func (k *Keeper) holdTwin(e *log.Entry, h *held) {
 		}
 	}
 	if rest != nil {
-		rest = new(*withOldCopiesUnheard(rest, e.ID, old.Entries)) // Its ticket may be this edge's own.
-		if !series.Repeats(rest, e) {
-			rest.ID = e.ID.OfPart(rest.Data)
-		}
+		rest = withID(k.withCopiedLifeUnheard(f, table, withOldCopiesUnheard(rest, e.ID, old.Entries)), e)
 		f.keepInOrder(rest, k.Mesh.FarmTime())
 		own := h
 		if awaited != nil { // Its sender waits for those too.
@@ -104,6 +109,14 @@ func (k *Keeper) holdTwin(e *log.Entry, h *held) {
 	if awaited != nil {
 		k.answer(k.follow(h, awaited))
 	}
+}
+
+// withID returns a copy of what is logged in an entry's place, since its ticket may be this edge's own.
+func withID(rest, e *log.Entry) *log.Entry {
+	if rest = new(*rest); !series.Repeats(rest, e) {
+		rest.ID = e.ID.OfPart(rest.Data)
+	}
+	return rest
 }
 
 // remember takes an entry that is in the log, and is on its way to a second disk.

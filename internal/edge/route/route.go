@@ -112,6 +112,17 @@ func New(s *state.State, self string, boot uint64, usable map[string]uint64) *Ta
 	return t
 }
 
+// OnChange returns the report-on-change kinds among some.
+func (t *Table) OnChange(kinds sample.Kinds) sample.Kinds {
+	var list []sample.KindID
+	for kind := range kinds.All() {
+		if int(kind) < len(t.Catalog.Kinds) && t.Catalog.Kinds[kind].OnChange {
+			list = append(list, kind)
+		}
+	}
+	return sample.KindsOf(list...)
+}
+
 // LiveBoots returns the boot of each live edge.
 func LiveBoots(view state.View) map[string]uint64 {
 	boots := map[string]uint64{}

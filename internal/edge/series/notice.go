@@ -132,6 +132,8 @@ func (g *group) addSign(e *log.Entry, r *Reading) {
 	}
 	timely := timelyFor(e.Arrived)
 	switch sign.Heard[0] = sign.Sent.Clip(timely); {
+	case r.lags():
+		sign.Heard[1] = sample.Span{From: e.Arrived, To: e.Arrived}
 	case sign.Sent.From < timely.From:
 		sign.Heard[1] = sample.Span{From: e.Arrived, To: e.Arrived + column.RestateEvery}
 	case sign.Sent.From >= timely.To:

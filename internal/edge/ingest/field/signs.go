@@ -24,6 +24,7 @@ type voice struct {
 	kinds   []sample.KindID // Of its periodic samples.
 	sampled []sample.Time   // The farm times of those that are signs of life. The gateway's go by their entries.
 	beats   []sample.Time   // The source times of its heartbeats, and their farm times after dateBeats.
+	newest  sample.Time     // The latest of those source times.
 	// isSteady says that those have kept one lag, and lags that their times are behind the farm's.
 	isSteady, lags bool
 	// subscribed says that it is a subscription, and has sent changes.
@@ -55,7 +56,7 @@ func (w *Write) addHeartbeat(p *Part, name []byte, r Reading) bool {
 	if r.Quality == 0 && r.Mode < Doubt && !w.refusing && w.willOf == 0 && w.count < MaxReadings && !w.isReplay(r.Time, 0) {
 		w.count++
 		v := w.voice(p, r.Source.id)
-		v.beats = append(v.beats, w.signAt(r.Time))
+		v.beats, v.newest = append(v.beats, w.signAt(r.Time)), max(v.newest, w.signAt(r.Time))
 	}
 	return true
 }
@@ -304,7 +305,11 @@ func (s *signer) appendUnsampled(entries []log.Entry, o *origin, traits lastvalu
 	for _, run := range runs[max(0, len(runs)-mostEntries):] {
 		if isNews := run.To < s.w.Came || o.tellsAll(run); isNews || traits == 0 {
 			e := log.Entry{Turbine: s.id, Form: log.Field, Arrived: s.w.Arrived, Span: run}
-			addSign(&e, sample.KindsOf(s.onChange...), series.SignOfLife(o.Origin, traits, run))
+			sign := series.SignOfLife(o.Origin, traits, run)
+			if s.w.declared.IsTwin && traits == 0 {
+				sign.SetBeat(s.w.voices[s.id][o.Source].newest)
+			}
+			addSign(&e, sample.KindsOf(s.onChange...), sign)
 			entries = append(entries, e)
 		}
 	}
