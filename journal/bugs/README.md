@@ -11,7 +11,8 @@ With "No wrong answer", what is left concerns only tests, cost or reach. Open on
 | [old-port-drain](old-port-drain.md) | a trial that closes a port may pass on what came through it | Mended |
 | [seed-72011202](seed-72011202.md) | switches that a gateway loses with its name are put down to the source or the farm | The check was wrong |
 | [shown-again](shown-again.md) | an edge that returns alone from a power cut shows committed alerts as new | Open |
-| [held-silence](held-silence.md) | silences ring for gateways that the farm holds back | Open |
+| [twin-signs](twin-signs.md) | a twin's lagging stream hides a switch's silence | Mended |
+| [held-silence](held-silence.md) | silences ring for gateways that the farm holds back | Mended |
 | [outside-4](outside-4.md) | one slow OPC UA node delays the whole turbine, and raises a false silence | Open |
 | [sec-1](sec-1.md) | a credential that is used at a farm works at headquarters | Open |
 | [slow-not-dated](slow-not-dated.md) | after a failover, a slow sensor's record is `not_dated` | Open |
@@ -45,7 +46,7 @@ With "No wrong answer", what is left concerns only tests, cost or reach. Open on
 | [verge-3](verge-3.md) | a farm that polls Modbus at 100 Hz stays overloaded once it has missed polls | Open |
 | [wallclock-1](wallclock-1.md) | once the edges' clocks are put right, the Go client's turbines raise nothing | Mended in part |
 | [wallclock-2](wallclock-2.md) | an edge's clock is set back, and its gateways' alerts are withdrawn | Mended in part |
-| [wallclock-6](wallclock-6.md) | one edge's fast clock makes its twin gateways silent | Mended in part |
+| [wallclock-6](wallclock-6.md) | one edge's fast clock makes its twin gateways silent | Mended |
 | [wallclock-3](wallclock-3.md) | an edge whose clock is ahead makes its field gateways silent | Mended in part |
 | [seed-92001189](seed-92001189.md) | an alert is late after starved edges lose their quorum | Open |
 | [seed-92000952](seed-92000952.md) | a step back of whole flushes, in a shuffled backlog, is dated one flush late | Open |

@@ -6,6 +6,36 @@
 
 **In the simulation** they are confirmed. A gateway that waits for each answer sends nothing while an overloaded farm owes it one, and `silent` goes by arrivals.
 
-**Open.** Time in which an edge owes a gateway an answer should not count as listening for that gateway. The farm has that only for all of them at once, so it needs a span for each turbine in the ledger, which tasks go by, and the checks must learn it too.
+**On real processes** one ordinary fault is enough. A gateway with a long timeout waits out its edge's freeze of 30 s, and its silence was confirmed.
 
-**Test.** `TestKnownAGatewayThatTheFarmHoldsBackIsNotSilent`, an expected failure.
+**Cause.** The farm knew only when it listened for all gateways at once.
+
+**Fix.** Each edge notes whom it holds back (`edge/ingest/holds.go`), and lists that in the ledger before it accounts for that time.
+
+| Held back | When |
+|---|---|
+| One gateway's lanes | It has waited for 1 s, at the door, at the gate or for an answer, and its samples have not kept pace with the clock. That lasts until they do, or for as long again, up to 10 s |
+| The same | It has stayed with an edge through a freeze, and had sent meanwhile |
+| A twin's | Two edges hold it back |
+| All | Half of the edges are crowded, and have lately been slow to open a connection. In the first story, no handshake ever ends, so no edge learns who is waiting |
+
+A silence that falls due in a hold waits for its end, and coverage lists that time. One that was found before the ledger knew is judged again, and is not announced while the hold may be going on (`edge/flow/held.go`).
+Holds are stored among the readers' outages, under causes that 0.6.0 keeps and passes over. So no format has changed.
+
+| Not chosen | Why |
+|---|---|
+| Start the count afresh, as after a blackout | A second's wait every ten minutes would keep `silent for 1h` from ever ringing |
+| Pause the count | How far back a review must read would have no bound |
+| Take any slow handshake for a hold | A port scanner would end all silences |
+| Let one starved edge speak for all gateways | One slow edge would make every true silence late |
+| List each hold as late input | Every task of silence would be reviewed each second, just when the farm is behind |
+
+**Cost.** A true silence waits too, if its gateway is held back or all are. With all edges stopped for 1.7 s at a time, a dead gateway's came 29 s later than before. One that ends within the hold raises nothing.
+A gateway that falls further behind for good, while it always waits, has its dead sensors' silences put off for good.
+A silence can still be shown as provisional while its edge is frozen, or the farm has no quorum. It is then withdrawn.
+
+**Not covered,** by reading. An edge that restarts before there is a quorum forgets the holds that it had not listed. The ledger keeps a lane's last 256.
+
+**Tests.** `TestAGatewayThatTheFarmHoldsBackIsNotSilent` and the two stories beside it, `TestWhenAGatewayIsHeldBack`, `TestWhoseSilenceAHoldPutsOff` and `TestAGatewayThatWaitsOutAFreezeWasHeldBackUnlessItHasLeft`.
+The simulation's pause only holds a machine's network, so the freeze was played on real processes: confirmed before, and withdrawn now.
+The simulation's check takes a listed hold only where a farm in trouble kept some gateway's samples unanswered for a second (`mayBeHeld`), and wants the silence at its end.

@@ -18,6 +18,9 @@
 
 **Tests.** `TestATwinsArrivalsAreKeptInOrderButDoNotFollowAFastEdge` fails without the fix. `TestTheFarmsTimeDoesNotStepWithOneEdgesClock` is for a primary that is the wrong one. On real processes, the finder's story fails without the fix and passes with it, with a minute and with 8 s. A limit that was passed just after the step rang once for each turbine, at its right time.
 
-**What is left,** by reading. First copies that the fast edge takes in those 1.5 s keep their late arrivals. An error of up to 5 s is still followed, so a shorter `silent` can ring. In a farm of two edges, a primary that is itself the fast one has nothing to outvote it.
+**A second fix** replaced the first, which still followed an error of up to 5 s, and any in a farm of two. The primary now does set the fast arrival back, to the farm's time, if it is over 250 ms ahead of that.
+It goes no further back than its own samples' times. So a farm's time that is too early, as on waking, makes no right clock look fast, which was the reason against this. Where the edges are evenly split, the earlier clock counts.
 
-`TestKnownATwinsArrivalsFollowNoEdgeThatIsSecondsAhead` shows what is left, as an expected failure.
+**Cost.** While one edge of two has a slow clock, a twin's backlog may be heard at its own times.
+
+**Its tests.** The test above had an error of 2 s followed, which is the bug. It now wants each arrival in order, kept if it is near the present, and set back if not. `TestTheTimeOfAFarmOfTwoIsTheEarlier` is new. The second fix was not played on real processes.

@@ -1,0 +1,20 @@
+# twin-signs: a twin's lagging stream hides a switch's silence
+
+**Found by** an independent test of the core. It is a missed alert, with no machine at fault.
+
+**How it showed.** One stream was held from 10 to 26 s, and the source was dark from 20 to 33 s. `read door | alert if silent for 8s` never rang.
+
+**Cause.** Only periodic samples were sifted for copies. The lagging leg's changes, its signs of life for another lane, and its heartbeats were each heard on arrival.
+
+**Fix.** A lane's primary remembers for which source times each leg has shown life (`edge/series/twinsigns.go`). What comes over 1 s late is marked, and not heard, if the other leg has shown life then and its own has not.
+A heartbeat's sign may be dated by its arrival, so a twin's now carries its source's time too. After a lane's move the primary asks its log, and after a hand-back the taker asks all logs, as for [twin-old-copy](twin-old-copy.md).
+
+| Not chosen | Why |
+|---|---|
+| Compare signs as samples are compared | Each leg's are cut differently, and other lanes are told only once a second |
+| One time for both legs, up to which life has been shown | After a clock's step back, both legs would pass for copies |
+| Hear none of a twin's late signs | A twin whose legs both lag would be silent |
+
+**Cost.** A lagging leg's own resend is still heard, as a lone gateway's is. A copy that is under 1 s late can date a silence that much later. Release 0.6.0 passes over the marks on signs and changes.
+
+**Tests.** `TestALaggingLegShowsNoLifeOfASwitchUnlessItIsFirst`. The finder's story passes on real processes, with all three turbines at 27 s. The paths for a lane's move have no test of their own.
