@@ -53,7 +53,7 @@ With "No wrong answer", what is left concerns only tests, cost or reach. Open on
 | [seed-63100032](seed-63100032.md) | an alert is late if a clock steps back as an edge restarts | Open |
 | [seed-91001610](seed-91001610.md) | alerts resume just late after a blackout in which two edges have failed | Open |
 | [rare-words](rare-words.md) | a search for a rare word passes over every note | Open |
-| [stale-without](stale-without.md) | a confirmed alert names input as missing that the farm has | Mended in part |
+| [stale-without](stale-without.md) | a confirmed alert names input as missing that the farm has | Mended |
 | [drawn-815](drawn-815.md) | a fast clock's samples are misdated near its step | Mended |
 | [starved-step](starved-step.md) | a clock's step back on starved edges is dated late | Open |
 | [rounded-slow](rounded-slow.md) | samples with rounded times are doubled, marked or left out | Mended, but for a limit |
@@ -1072,7 +1072,7 @@ With "No wrong answer", what is left concerns only tests, cost or reach. Open on
 | [seed-74000408](seed-74000408.md) | an edge that has lost the lead and its successor send the same samples | Mended |
 | [seed-71322074](seed-71322074.md) | a span crosses the link again, in a story with a frozen edge | Mended |
 | [seed-63000023](seed-63000023.md) | a blackout joins the faults of a rule that also tests silence | Mended |
-| [seed-63000126](seed-63000126.md) | a gap of a source is put down to a dead edge | Mended in part |
+| [seed-63000126](seed-63000126.md) | a gap of a source is put down to a dead edge | Mended |
 | [seed-62004019](seed-62004019.md) | a chattering state lost its samples after a step back | Mended, but for a limit |
 | [seed-63000001](seed-63000001.md) | a check faults `not_dated` after a resend behind a birth | Check replaced |
 | [twin-switch](twin-switch.md) | behind two bridges, a Sparkplug switch is unknown though no message is lost | Mended, but for a limit |
@@ -1158,3 +1158,5 @@ With "No wrong answer", what is left concerns only tests, cost or reach. Open on
 | [spare-period](spare-period.md) | a backlog near a change of session stayed `unverified` in some reads | Mended |
 | [endless-limit](endless-limit.md) | the check of promise 9 could not fail on a farm with switches | Mended |
 | [frozen-orphan](frozen-orphan.md) | a node that was paused just before its launcher was killed stayed for good | Mended in part |
+| [seed-978000027](seed-978000027.md) | an alert just after an import stays provisional while an edge is dead | Mended |
+| [seed-87750009](seed-87750009.md) | the simulation's gateway left out samples of a rounded second | Mended |
