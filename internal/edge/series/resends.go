@@ -104,7 +104,8 @@ type resendSieve struct {
 	had          [][]earlierSample
 	fresh        []Reading
 	isNeeded     []bool
-	mayBeRounded bool // Its values can then return within one time.
+	inOrder      []int // The others that count, by their starts.
+	mayBeRounded bool  // Its values can then return within one time.
 
 	span       sample.Span
 	changes    int
@@ -120,15 +121,25 @@ func (s *resendSieve) gather(others []*log.Entry, shape Shape, span sample.Span)
 		s.had[sensor] = s.had[sensor][:0]
 	}
 	s.mayBeRounded = shape.Period <= sample.Second/2
+	s.inOrder = s.inOrder[:0]
 	for of, other := range others {
-		if other.Flags != 0 || other.Span.Clip(span).Empty() {
-			continue
+		if other.Flags == 0 && !other.Span.Clip(span).Empty() {
+			s.inOrder = append(s.inOrder, of)
 		}
-		for r := range readingsOf(other, shape.Kind) {
+	}
+	// In that order nearly every sample is the latest or a copy, which leaves little to sort.
+	slices.SortStableFunc(s.inOrder, func(a, b int) int { return cmp.Compare(others[a].Span.From, others[b].Span.From) })
+	for _, of := range s.inOrder {
+		place, last := 0, -1
+		for r := range readingsOf(others[of], shape.Kind) {
 			s.mayBeRounded = s.mayBeRounded && (!r.HasTime() || r.MayBeRounded())
-			if r.HasTime() && span.Has(r.Farm()) && int(r.Sensor) < shape.Sensors {
-				s.had[r.Sensor] = append(s.had[r.Sensor], earlierSample{*r, of})
+			if !r.HasTime() || !span.Has(r.Farm()) || int(r.Sensor) >= shape.Sensors {
+				continue
 			}
+			if int(r.Sensor) != last {
+				place, last = len(s.had[r.Sensor]), int(r.Sensor)
+			}
+			place = s.add(place, r, of)
 		}
 	}
 	for sensor, all := range s.had {
@@ -144,6 +155,18 @@ func (s *resendSieve) gather(others []*log.Entry, shape Shape, span sample.Span)
 		}
 		s.had[sensor] = had
 	}
+}
+
+// add appends a sample, unless it finds a copy from some place on. It may miss one among those that are out of order.
+func (s *resendSieve) add(from int, r *Reading, of int) (place int) {
+	one := earlierSample{*r, of}
+	place, same := atTimeOf(s.had[r.Sensor], from, r)
+	if i := slices.IndexFunc(same, one.isCopy); i >= 0 {
+		same[i].of = min(same[i].of, of)
+	} else {
+		s.had[r.Sensor] = append(s.had[r.Sensor], one)
+	}
+	return place
 }
 
 // sift reports false if only the whole log can say what a section's samples are.

@@ -121,3 +121,28 @@ func TestAnEntryChangesNothingBeforeItsReach(t *testing.T) {
 		t.Errorf("only %d changed much before themselves", beyondItself)
 	}
 }
+
+// BenchmarkSiftingAResend has ten seconds of 40 fast sensors, which have come three times before, cut in other places each time.
+func BenchmarkSiftingAResend(b *testing.B) {
+	shape := Shape{Kind: oneSensor.Kind, Sensors: 40, Period: 10 * sample.Millisecond}
+	message := func(from, to sample.Time) *log.Entry {
+		var readings []Reading
+		for sensor := range uint16(shape.Sensors) {
+			for t := from + shape.Period; t <= to; t += shape.Period {
+				readings = append(readings, Reading{Sensor: sensor, Time: t, Value: float64(t)})
+			}
+		}
+		return &log.Entry{Form: log.Field, Span: sample.Span{From: from, To: to}, Kinds: sample.KindsOf(shape.Kind), Data: log.AppendSection(nil, shape.Kind, AppendReadings(nil, readings))}
+	}
+	var others []Logged
+	for _, length := range []sample.Time{100 * sample.Millisecond, 500 * sample.Millisecond, 2 * sample.Second} {
+		for from := sample.Time(0); from < 10*sample.Second; from += length {
+			others = append(others, Logged{message(from, from+length), log.Stamp(len(others) + 1)})
+		}
+	}
+	for again := message(0, 10*sample.Second); b.Loop(); {
+		if new(Sifted).WithoutResends(again, others, []Shape{shape}, 0) != nil {
+			b.Fatal("it is taken for news")
+		}
+	}
+}
