@@ -25,7 +25,7 @@ const firstOfBusyReaders = 931_000_000
 // The counter has the time of each change. The sampled one has its value, with the time at which that is sampled for each client.
 const busySheet = "name,unit,hz,on change,node\ncounter,,50,yes,i=1\nsampled,,50,yes,i=2\nticks,,10,,i=3\ndoor,,1,yes,i=4"
 
-const busyCounter, busySampled, busyTicks, busyDoor = 0, 1, 2, 3
+const busySampled, busyDoor = 1, 3 // Their places.
 
 // busyRun is such a run. Its spans count from the origin.
 type busyRun struct {
@@ -97,27 +97,28 @@ func (r *busyRun) publish(w *fieldbus, line direct.Line) error {
 	processor := &machines[slices.IndexFunc(machines, func(m *machine) bool { return m.name == w.edge })].processor
 	chans.Sleep(w.ctx, rand.N(500*time.Millisecond))
 	// The server samples for this client at a phase of its own.
-	sent, phase := sample.Now(), rand.N(20*milli)
+	phase := rand.N(20 * milli)
+	var sent, counted sample.Time // The end of the last message, and its last count's time.
 	for isFirst := true; chans.Sleep(w.ctx, time.Duration(scanEvery-sample.Now()%scanEvery+5*phase)%time.Duration(scanEvery)+1); isFirst = false {
 		for r.stalls.Union(r.deafTo[w.edge]).Meets(sample.Span{From: r.now() - 1, To: r.now()}) {
 			time.Sleep(5 * time.Millisecond)
 		}
 		m := direct.Message{Span: sample.Span{From: sent, To: sample.Now()}, Pace: 2 * scanEvery, Confirms: true}
 		if isFirst {
-			m.Span.From = m.Span.To - 1
+			m.Span.From, counted = m.Span.To-1, m.Span.To-m.Span.To%scanEvery-scanEvery
 		}
 		for sensor := range int32(busyDoor) {
-			for t := m.Span.From - phase - (m.Span.From-phase)%scanEvery; t+phase <= m.Span.To; t += scanEvery {
-				one := direct.Reading{Sensor: sensor, Time: t, Value: float64(t / scanEvery % 100_000), Initial: t+phase <= m.Span.From}
+			for t := counted + scanEvery; isFirst && t <= m.Span.To || t+phase <= m.Span.To; t += scanEvery {
+				one := direct.Reading{Sensor: sensor, Time: t, Value: float64(t / scanEvery % 100_000), Initial: isFirst}
 				if sensor == busySampled {
-					one.Time = max(t+phase, m.Span.From)
+					one.Time = min(t+phase, m.Span.To)
 				}
-				if isFirst || !one.Initial {
-					m.Readings = append(m.Readings, one)
-				}
+				m.Readings = append(m.Readings, one)
 			}
 		}
+		counted += sample.Time(len(m.Readings)/busyDoor) * scanEvery
 		if isFirst {
+			m.Readings[busySampled].Time = m.Span.To
 			m.Readings = append(m.Readings, direct.Reading{Sensor: busyDoor, Time: r.run.origin - minute, Initial: true})
 		}
 		if processor.yield(); w.await() != nil {

@@ -276,3 +276,37 @@ func TestAStandbyThatOnlyFailedToHearTheWriterLeavesNoMark(t *testing.T) {
 		})
 	}
 }
+
+// watchForDoubts fails the test if the logs put a value in doubt at any moment of some time. A record that is made then would list it.
+func (f *farm) watchForDoubts(lasts time.Duration) {
+	f.t.Helper()
+	for end := time.Now().Add(lasts); time.Now().Before(end); time.Sleep(20 * time.Millisecond) {
+		for _, kind := range []sample.KindID{counter, door} {
+			for _, hole := range f.Read(1, kind, sample.Span{From: f.began, To: sample.Now()}).Holes {
+				if hole.Doubted {
+					f.t.Fatalf("kind %d is in doubt: %+v", kind, hole)
+				}
+			}
+		}
+	}
+}
+
+// The new writer is behind the last, so the counter's latest change is not yet its own. Or its writes wait.
+func TestAnEdgeThatIsReplacedStaysUntilTheFarmHasEveryValueFromItsSuccessor(t *testing.T) {
+	for _, holdUp := range []func(*edge){
+		func(e *edge) { e.behind.Store(10) },
+		func(e *edge) { e.heldUntil.Store(int64(sample.Now() + 2500*sample.Millisecond)) },
+	} {
+		onBothServers(t, func(f *farm) {
+			holdUp(f.edges["b"])
+			time.Sleep(time.Second)
+			f.place("b", "")
+			f.watchForDoubts(4 * time.Second)
+			f.edges["b"].behind.Store(0)
+			f.checkWhole("b")
+			if left := f.edges["a"].readers.Connections(); left != nil {
+				f.t.Errorf("it still has %+v", left)
+			}
+		})
+	}
+}

@@ -210,6 +210,9 @@ func (r *reader) await(messages []*held, share Set, b *batch) {
 		if b.unsettles {
 			r.unsettled = sample.Now()
 		}
+		if b.isTakeover {
+			r.takeovers--
+		}
 		for _, m := range messages {
 			switch {
 			case err == nil && isAll:

@@ -86,6 +86,7 @@ type reader struct {
 	// whole says that the farm has been given all that is held of those, so that the next message can just be added.
 	writing, whole bool
 	parts          *parts // Of the span that is coming, or nil.
+	takeovers      int    // Those that have begun, and whose writes have yet to end.
 	// These are as in a Status. Only run changes vouched and unread.
 	read, kept                           sample.Spans
 	unread                               Set
@@ -134,6 +135,7 @@ func (r *reader) status() Status {
 	defer r.mu.Unlock()
 	s.Writing, s.Vouched, s.Unsettled, s.Digest = r.writing && s.Live, r.vouched, r.unsettled, r.digest
 	s.Read, s.Kept, s.Unread, s.Through = slices.Clone(r.read), slices.Clone(r.kept), []byte(r.unread), r.through
+	s.Vouching = r.hasChanges && r.share != "" && (!r.whole || r.takeovers > 0)
 	s.Behind = s.Behind || s.Live && r.isAtGate.Load()
 	s.Secured, s.UnreadBefore = r.secured, r.earlier.unreadBefore(r.unread)
 	return s
@@ -282,7 +284,7 @@ func (r *reader) end(ctx context.Context, heard sample.Time) {
 
 // leaveIfReplaced ends the connection of an edge that is no longer placed, or an outdated one, once others do its work.
 func (r *reader) leaveIfReplaced(v *rivals, now sample.Time) {
-	vouchedLast := r.hasVouched && r.vouched >= v.vouched // The values would end with it.
+	vouchedLast := r.hasVouched && (r.vouched >= v.vouched || v.higher.Vouching) // Some values would end with it.
 	if r.outdatedAt != 0 && r.isInTheWay(v, now) {
 		r.hangUp()
 	} else if v.isPlaced {

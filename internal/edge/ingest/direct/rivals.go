@@ -124,6 +124,7 @@ func (v *rivals) add(s *Status, isAlike, isPlaced, isHigher bool, asked, now sam
 		side, v.isUnsureOfHigher = &v.higher, v.isUnsureOfHigher || !isFresh
 	}
 	side.Live, side.Settled, side.Writing = side.Live || s.Live, side.Settled || s.Settled, side.Writing || s.Writing
+	side.Vouching = side.Vouching || s.Vouching
 	v.hasStalled = v.hasStalled || isFresh && s.Stalled
 	if isFresh && (isAlike || s.Digest == 0 && len(s.Kept) > 0) {
 		if v.fresh = append(v.fresh, *s); s.Writing && now-asked <= inHandFor {

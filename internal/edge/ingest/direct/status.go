@@ -20,6 +20,8 @@ type Status struct {
 	Stalled bool `cbor:",omitempty"`
 	// Vouched is when it last vouched for a value, on any connection.
 	Vouched sample.Time `cbor:",omitempty"`
+	// Vouching says that some values of its share don't go by its connection yet, on two disks.
+	Vouching bool `cbor:",omitempty"`
 	// Unsettled is when it last wrote of a value that it won't go on with. Whoever writes that sensor must then compare it, and vouch again.
 	Unsettled sample.Time `cbor:",omitempty"`
 	// Read has the latest spans in which it has missed nothing, and Kept those that it has on two disks. Neither speaks of the Set Unread.

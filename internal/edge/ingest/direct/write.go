@@ -40,9 +40,9 @@ type batch struct {
 	bornLag sample.Time
 	// sinceTurn counts the readings since its last turn at the gate, and one more for each write.
 	sinceTurn int
-	// unsettles is for Status.Unsettled.
-	unsettles bool
-	usual     field.Reading // It is kept for addSample.
+	// unsettles is for Status.Unsettled, and isTakeover for Status.Vouching.
+	unsettles, isTakeover bool
+	usual                 field.Reading // It is kept for addSample.
 }
 
 // newBatch takes the newest message that it will have.
@@ -255,7 +255,7 @@ func (b *batch) addPeriodic(messages []*held, compared []comparison) {
 // takeOver writes what the farm lacks of its share of all that is held, and has the connection vouch for those values from its last message on.
 func (r *reader) takeOver(ctx context.Context, v *rivals) {
 	r.mu.Lock()
-	r.whole = true
+	r.whole, r.takeovers = true, r.takeovers+1
 	r.mu.Unlock()
 	from := r.fillBacklog(ctx)
 	if r.writing { // A standby's share is a few sensors.
@@ -264,7 +264,7 @@ func (r *reader) takeOver(ctx context.Context, v *rivals) {
 	messages, last := r.held[from:], r.held[len(r.held)-1]
 	b, compared := r.newBatch(ctx, last), r.compare(ctx, from, len(r.held), r.share.Has, true)
 	b.opensView, r.epoch, r.tookOver, r.lag = last.epoch != r.epoch, last.epoch, last.at, last.lag
-	last.isReported = true
+	last.isReported, b.isTakeover = true, true
 	for _, m := range messages {
 		r.checkFirstValues(ctx, m, compared)
 	}
