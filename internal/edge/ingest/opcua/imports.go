@@ -50,9 +50,9 @@ func (t *tenure) yield(ctx context.Context) *subscription {
 	return nil
 }
 
-// isYielded gives the subscription away, if the next connection has asked for it and no backlog is half read.
+// isYielded gives the subscription away, if the next connection has asked for it and no backlog is half read or item half made.
 func (sub *subscription) isYielded() bool {
-	if !sub.message.Span.Empty() {
+	if !sub.message.Span.Empty() || sub.retry != nil {
 		return false
 	}
 	select {
@@ -86,7 +86,7 @@ func (sub *subscription) adopt(ctx context.Context, sensors []direct.Sensor, lin
 			gone = append(gone, &it)
 			continue
 		}
-		it.Sensor, it.last.Sensor = &sensors[places[i]], places[i]
+		it.Sensor, it.last.Sensor, it.isProbed = &sensors[places[i]], places[i], false
 		if items[places[i]] = it; it.OnChange && it.last.Time != 0 && !it.isLost {
 			it.last.Initial = true
 			first = append(first, it.last)
@@ -98,7 +98,7 @@ func (sub *subscription) adopt(ctx context.Context, sensors []direct.Sensor, lin
 		}
 	}
 	sub.line = newRelay(line, before, places, len(sensors), sub.message.Unread)
-	sub.items, sub.former, sub.message.Readings = items, append(sub.former, places...), first
+	sub.items, sub.former, sub.message.Readings, sub.reads = items, append(sub.former, places...), first, nil
 	sub.remove(ctx, gone)
 	return sub.askForAll(ctx)
 }

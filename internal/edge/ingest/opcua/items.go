@@ -39,6 +39,7 @@ type item struct {
 	asked, steadyAt sample.Time
 	// overtaken is the time of the latest such sample that a change has come too late for, or zero.
 	overtaken sample.Time
+	suspicion
 }
 
 func millis(t sample.Time) float64 { return float64(t) / float64(sample.Millisecond) }
@@ -89,22 +90,59 @@ func (sub *subscription) askForAll(ctx context.Context) error {
 	return nil
 }
 
+// retry is a request for the nodes that were refused. It is made on a copy of the subscription.
+type retry struct {
+	*aside
+	copy *subscription
+	// lasts has the last readings of those items when it began, by their places.
+	lasts map[int]direct.Reading
+}
+
 // askAgain asks for the nodes that were refused, if it is time. A server that is starting may lack some, and whole namespaces.
-// It waits for as long as it has so far, up to a limit. Its error is one of the channel's.
-func (sub *subscription) askAgain(ctx context.Context) error {
+// It waits for as long as it has so far, up to a limit.
+func (sub *subscription) askAgain(ctx context.Context) {
 	const soonest, latest = time.Second, 10 * time.Second
-	if sub.refusedAt.IsZero() || time.Since(sub.refusedAt) < max(soonest, sub.refusedFor) {
-		return nil
+	if sub.retry == nil && !sub.refusedAt.IsZero() && time.Since(sub.refusedAt) >= max(soonest, sub.refusedFor) {
+		sub.refusedAt, sub.refusedFor = time.Now(), min(sub.refusedFor+time.Since(sub.refusedAt), latest)
+		r := &retry{copy: &subscription{id: sub.id, former: sub.former, items: slices.Clone(sub.items)}, lasts: map[int]direct.Reading{}}
+		for i := range sub.items {
+			if sub.items[i].isRefused() {
+				r.lasts[i] = sub.items[i].last
+			}
+		}
+		r.aside, sub.retry = sub.setAside(func(s *session) error {
+			r.copy.session = s
+			if err := s.readServer(ctx); err != nil {
+				return err
+			}
+			return r.copy.askForRefused(ctx)
+		}), r
+		awaitBriefly(ctx, r.aside)
 	}
-	sub.refusedAt, sub.refusedFor = time.Now(), min(sub.refusedFor+time.Since(sub.refusedAt), latest)
-	err := sub.readServer(ctx)
-	if err == nil {
-		err = sub.askForRefused(ctx)
+	if sub.retry != nil && sub.retry.isDone() {
+		sub.takeRetry()
 	}
-	if err != nil && isChannels(err) {
-		return err
+}
+
+// takeRetry allows for an item's having been notified before the answer that granted it was taken.
+func (sub *subscription) takeRetry() {
+	r := sub.retry
+	sub.retry, sub.namespaces = nil, r.copy.namespaces
+	for i, last := range r.lasts {
+		it, answered := &sub.items[i], &r.copy.items[i]
+		isNotified := !it.last.Is(last)
+		if it.request = answered.request; r.err == nil || !isNotified {
+			it.granted = answered.granted
+		}
+		if code := ua.StatusCode(it.last.Status); isNotified && isGone(code) {
+			it.granted.StatusCode = code
+		}
 	}
-	return nil
+	sub.noteRefused()
+}
+
+func isGone(code ua.StatusCode) bool {
+	return code == ua.StatusBadNodeIDUnknown || code == ua.StatusBadNodeIDInvalid
 }
 
 // noteGone takes an item whose node has been deleted. The standard has it go on when the node is back, but node-opcua needs a new one.
@@ -149,13 +187,17 @@ func (sub *subscription) askForRefused(ctx context.Context) error {
 	if err := sub.create(ctx, wanted); err != nil {
 		return err
 	}
+	sub.noteRefused()
+	return nil
+}
+
+func (sub *subscription) noteRefused() {
 	sub.refusedAt, sub.isNews = time.Time{}, true
 	for i := range sub.items {
 		if it := &sub.items[i]; it.isRefused() {
 			it.wasRefused, sub.refusedAt = true, time.Now()
 		}
 	}
-	return nil
 }
 
 func (sub *subscription) create(ctx context.Context, items []*item) error {
@@ -184,7 +226,7 @@ func (it *item) refusal() string {
 
 // warnings says where the server gives less than it was asked for.
 func (sub *subscription) warnings() (list []string) {
-	var refused, slow, short, unusable, overtaken []string
+	var refused, slow, unanswered, short, unusable, overtaken []string
 	for i := range sub.items {
 		it := &sub.items[i]
 		if it.isRefused() {
@@ -197,6 +239,9 @@ func (sub *subscription) warnings() (list []string) {
 		}
 		if it.granted.RevisedQueueSize < asked.QueueSize {
 			short = append(short, fmt.Sprintf("%s (%d, not %d)", it.Name, it.granted.RevisedQueueSize, asked.QueueSize))
+		}
+		if !it.provedSlow.IsZero() {
+			unanswered = append(unanswered, it.Name)
 		}
 		if it.overtaken != 0 {
 			overtaken = append(overtaken, it.Name)
@@ -212,6 +257,7 @@ func (sub *subscription) warnings() (list []string) {
 	}
 	add("The server refuses these nodes", refused)
 	add("The server samples more slowly than was asked", slow)
+	add("The server is slow to say that these have not changed", unanswered)
 	add("The server queues fewer samples than was asked, so a short stall loses some", short)
 	add("These count as bad readings", unusable)
 	add("These are better with yes under 'on change': a change has come so late that samples of the old value were taken back", overtaken)

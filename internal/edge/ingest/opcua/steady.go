@@ -2,9 +2,7 @@ package opcua
 
 import (
 	"context"
-	"errors"
 	"math"
-	"time"
 
 	"github.com/gopcua/opcua/id"
 	"github.com/gopcua/opcua/ua"
@@ -94,53 +92,44 @@ func (sub *subscription) isQuiet(it *item, now sample.Time) bool {
 	return now-it.heard > it.every()*5/4+usualPace && now-it.asked > it.every()-min(sub.pace, tickEvery)/2
 }
 
-// askForSteady gives a sample of each quiet sensor whose value the server still has. Its error is one of the channel's.
-func (sub *subscription) askForSteady(ctx context.Context) error {
+// askForSteady gives a sample of each quiet sensor whose value the server still has.
+func (sub *subscription) askForSteady(ctx context.Context) {
 	m := &sub.message
-	if !m.Span.Empty() || time.Now().Before(sub.steadyAfter) { // A backlog may have their changes.
-		return nil
+	if !m.Span.Empty() { // A backlog may have their changes.
+		return
 	}
+	sub.takeReads()
 	var quiet []int32
 	for i := range sub.items {
-		if it := &sub.items[i]; sub.isQuiet(it, m.Span.To) {
-			it.asked, quiet = m.Span.To, append(quiet, int32(i))
-			if sub.leastLag != nil {
-				it.borrow(*sub.leastLag)
-			}
+		if sub.isQuiet(&sub.items[i], m.Span.To) {
+			quiet = append(quiet, int32(i))
 		}
 	}
-	began := time.Now()
-	results, err := inParts(quiet, func(sensors []int32) ([]*dataValue, error) {
-		request := &ua.ReadRequest{MaxAge: millis(sample.Second / 2), TimestampsToReturn: ua.TimestampsToReturnBoth}
-		for _, i := range sensors {
-			request.NodesToRead = append(request.NodesToRead, sub.items[i].request.ItemToMonitor)
-		}
-		answer, err := ask[readResponse](ctx, sub.session, request)
-		return answer.Results, err
-	})
-	// Notifications wait meanwhile, so a slow server is asked less often. A longer pause would let the values go stale.
-	took := time.Since(began)
-	sub.steadyAfter = time.Now().Add(min(10*took, time.Second))
-	if err != nil && isChannels(err) && !errors.Is(err, errMiscounted) {
-		return err
-	}
-	for at, result := range results {
-		it, v := &sub.items[quiet[at]], valueOf((*ua.DataValue)(result), 0)
-		// Many servers give the time of the last change here too, or none.
-		known := min(max(timeOf(result.ServerTimestamp, 0), it.asked-series.Timely), it.asked+sample.Time(took)) - it.behind
-		r := direct.Reading{Time: it.last.Time, Value: v.number, Sensor: quiet[at], Status: v.status.OfValue(), Quality: v.status.Quality}
-		if r.Is(it.last) && known > max(it.steadyAt, it.last.Time+it.step()/2) {
-			sub.refill(it, known)
-			sub.fillQuiet(it, known)
-			sub.bridge(it, known)
-			sub.addSteady(it, known)
-		}
+	if begun := sub.startReads(ctx, quiet); begun != nil {
+		awaitBriefly(ctx, begun...)
+		sub.takeReads()
 	}
 	if sub.isSlow() && len(m.Readings) > 0 {
 		m.Span.To++
 		sub.deliver(true)
 	}
-	return nil
+}
+
+// takeSteady takes a Read's answer for one item, unless that has had a sample since it was asked for.
+func (sub *subscription) takeSteady(one asked, result *dataValue, took sample.Time) {
+	it, v := &sub.items[one.sensor], valueOf((*ua.DataValue)(result), 0)
+	if it.last.Time != one.last || it.steadyAt != one.steadyAt {
+		return
+	}
+	// Many servers give the time of the last change here too, or none.
+	known := min(max(timeOf(result.ServerTimestamp, 0), one.at-series.Timely), one.at+took) - it.behind
+	r := direct.Reading{Time: it.last.Time, Value: v.number, Sensor: one.sensor, Status: v.status.OfValue(), Quality: v.status.Quality}
+	if r.Is(it.last) && known > max(it.steadyAt, it.last.Time+it.step()/2) {
+		sub.refill(it, known)
+		sub.fillQuiet(it, known)
+		sub.bridge(it, known)
+		sub.addSteady(it, known)
+	}
 }
 
 // bridge adds a sample half way to one that is overdue. Around a change, asking begins late and ends early, and that wait is no gap.

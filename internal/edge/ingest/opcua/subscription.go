@@ -53,8 +53,10 @@ type subscription struct {
 	// refusedAt is when some nodes were last refused, or zero if none is.
 	refusedAt  time.Time
 	refusedFor time.Duration
-	// steadyAfter is when quiet nodes may next be asked for.
+	retry      *retry // Or nil.
+	// steadyAfter is when sound nodes that are quiet may next be asked for.
 	steadyAfter time.Time
+	reads       []*read // The open ones.
 	// brokenAt is the end of the last message that lacked something.
 	brokenAt sample.Time
 	// newest is the time of the latest change in the notification at hand. leastLag is the soonest after its time that any has been published.
@@ -141,9 +143,9 @@ func (sub *subscription) run(ctx context.Context) error {
 			} else if sub.isYielded() {
 				return errYielded
 			} else {
-				if heard, err = time.Now(), sub.askAgain(ctx); err == nil {
-					err = sub.askForSteady(ctx)
-				}
+				heard = time.Now()
+				sub.askAgain(ctx)
+				sub.askForSteady(ctx)
 			}
 		}
 		for wait := 50 * time.Millisecond; err != nil; wait = min(2*wait, time.Second) {
@@ -306,7 +308,7 @@ func (sub *subscription) addValue(sensor int32, v *value) {
 	if it.isRefused() && it.request != nil { // The answer that granted it was lost, or the server has resumed it.
 		it.granted.StatusCode, it.granted.RevisedQueueSize = ua.StatusOK, cmp.Or(it.granted.RevisedQueueSize, it.request.RequestedParameters.QueueSize)
 	}
-	if code := ua.StatusCode(v.status.OfValue()); code == ua.StatusBadNodeIDUnknown || code == ua.StatusBadNodeIDInvalid {
+	if code := ua.StatusCode(v.status.OfValue()); isGone(code) {
 		sub.noteGone(it, code)
 	}
 	sent := it.last

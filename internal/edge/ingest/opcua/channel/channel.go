@@ -2,7 +2,7 @@
 //
 // It frames messages, and leaves the handshake of the connection, the signatures, RSA and the encoding to gopcua.
 // That library's own channel decodes every answer by reflection, which costs more than all else that a farm does with a sample.
-// This one gives the answer's bytes. It has one request open at a time, and belongs to one goroutine.
+// This one gives the answer's bytes. A request that the server is slow over holds up no other.
 package channel
 
 import (
@@ -13,6 +13,7 @@ import (
 	"net"
 	"os"
 	"slices"
+	"sync"
 	"time"
 
 	"github.com/gopcua/opcua/ua"
@@ -49,21 +50,29 @@ func (s *Security) Asymmetric(policy string) (*uapolicy.EncryptionAlgorithm, err
 	return uapolicy.Asymmetric(policy, s.Key, server)
 }
 
-// Channel is open until it is closed, or a call fails other than by the server's own word.
+// Channel is open until it is closed, or a call fails other than by the server's own word. It is safe for concurrent use.
 type Channel struct {
 	Security
 	conn net.Conn
-	// The most that the server takes.
-	chunkSize, requestSize int
 	// The last chunk, and the last answer to a PublishRequest.
 	in, published []byte
+	// renewing is held from the request for keys until they are in force.
+	renewing sync.Mutex
+	renewAt  time.Time
 
+	sending sync.Mutex
+	// The most that the server takes.
+	chunkSize, requestSize int
+	// The last numbers of chunks and of requests.
+	sent, request uint32
+
+	mu                sync.Mutex
 	id                uint32
 	opening           keys
 	current, previous keys
-	renewAt           time.Time
-	// The last numbers of chunks each way, and of requests.
-	sent, got, request uint32
+	got               uint32           // The number of the server's last chunk.
+	calls             map[uint32]*call // The open ones, by their requests' numbers.
+	broken            error
 }
 
 // Open connects to an address such as opc.tcp://plc:4840.
@@ -80,8 +89,12 @@ func Open(ctx context.Context, address string, security Security) (*Channel, err
 		return nil, err
 	}
 	c := &Channel{Security: security, conn: conn, chunkSize: int(min(conn.SendBufSize(), conn.ReceiveBufSize(), largestChunk)), opening: keys{EncryptionAlgorithm: asymmetric}}
+	c.calls = map[uint32]*call{}
 	c.requestSize = int(conn.MaxChunkCount()) * (c.chunkSize - framing)
 	c.Limit(conn.MaxMessageSize())
+	c.renewing.Lock()
+	defer c.renewing.Unlock()
+	go c.listen()
 	if err := c.getKeys(ctx, ua.SecurityTokenRequestTypeIssue); err != nil {
 		conn.Close()
 		return nil, err
@@ -91,11 +104,14 @@ func Open(ctx context.Context, address string, security Security) (*Channel, err
 
 // Limit takes the size of the server's longest request, or zero. A longer one fails with BadRequestTooLarge, and is not sent.
 func (c *Channel) Limit(size uint32) {
+	c.sending.Lock()
+	defer c.sending.Unlock()
 	if chunks := 1 + int(size)/max(1, c.chunkSize-framing); size != 0 {
 		c.requestSize = min(c.requestSize, int(size)-chunks*framing) // Some servers count that too.
 	}
 }
 
+// getKeys needs renewing held.
 func (c *Channel) getKeys(ctx context.Context, how ua.SecurityTokenRequestType) error {
 	nonce, err := c.opening.MakeNonce()
 	if err != nil {
@@ -117,6 +133,8 @@ func (c *Channel) getKeys(ctx context.Context, how ua.SecurityTokenRequestType) 
 	if err != nil {
 		return err
 	}
+	c.mu.Lock()
+	defer c.mu.Unlock()
 	c.id, c.previous, c.current = token.ChannelID, c.current, next
 	c.renewAt = time.Now().Add(time.Duration(token.RevisedLifetime) * time.Millisecond * 3 / 4)
 	return nil
@@ -124,24 +142,32 @@ func (c *Channel) getKeys(ctx context.Context, how ua.SecurityTokenRequestType) 
 
 // Renew gets new keys. Call does so when they are due.
 func (c *Channel) Renew(ctx context.Context) error {
+	c.renewing.Lock()
+	defer c.renewing.Unlock()
+	return c.getKeys(ctx, ua.SecurityTokenRequestTypeRenew)
+}
+
+func (c *Channel) renewIfDue(ctx context.Context) error {
+	c.renewing.Lock()
+	defer c.renewing.Unlock()
+	if time.Now().Before(c.renewAt) {
+		return nil
+	}
 	return c.getKeys(ctx, ua.SecurityTokenRequestTypeRenew)
 }
 
 // Call sends a request, of the session that has a token unless that is nil, and decodes the answer's first fields into a struct.
-// The bytes in the answer to a PublishRequest are good until the next such.
+// The bytes in the answer to a PublishRequest are good until the next such, and only one may be open.
 func (c *Channel) Call(ctx context.Context, token *ua.NodeID, request ua.Request, answer any) error {
-	if time.Now().After(c.renewAt) {
-		if err := c.Renew(ctx); err != nil {
-			return err
-		}
+	if err := c.renewIfDue(ctx); err != nil {
+		return err
 	}
 	return c.call(ctx, ordinary, token, request, answer)
 }
 
 func (c *Channel) call(ctx context.Context, sort string, token *ua.NodeID, request ua.Request, answer any) error {
-	_ = c.conn.SetDeadline(time.Now().Add(AnswerPatience)) // If it is closed, sending says so.
-	defer context.AfterFunc(ctx, func() { _ = c.conn.SetDeadline(time.Now()) })()
-	body, err := c.exchange(sort, token, request)
+	got := c.lastGot()
+	body, err := c.exchange(ctx, AnswerPatience, sort, token, request)
 	switch {
 	case err == nil:
 		return decode(body, request, answer)
@@ -150,25 +176,17 @@ func (c *Channel) call(ctx context.Context, sort string, token *ua.NodeID, reque
 	case ctx.Err() != nil: // The session can still be closed.
 		return ctx.Err()
 	case errors.Is(err, os.ErrDeadlineExceeded):
-		err = ua.StatusBadTimeout
+		if err = ua.StatusBadTimeout; c.lastGot() != got { // The server answers others.
+			return err
+		}
 	}
 	c.conn.Close()
 	return err
 }
 
-func (c *Channel) exchange(sort string, token *ua.NodeID, request ua.Request) (_ []byte, err error) {
-	if err := c.send(sort, token, request); err != nil {
-		return nil, err
-	}
-	if _, isPublish := request.(*ua.PublishRequest); !isPublish {
-		return c.receive(sort, nil)
-	}
-	c.published, err = c.receive(sort, c.published[:0])
-	return c.published, err
-}
-
+// send needs sending held.
 func (c *Channel) send(sort string, token *ua.NodeID, request ua.Request) error {
-	if c.request++; token == nil {
+	if token == nil {
 		token = ua.NewTwoByteNodeID(0)
 	}
 	request.SetHeader(&ua.RequestHeader{AuthenticationToken: token, Timestamp: time.Now(), RequestHandle: c.request, TimeoutHint: uint32(AnswerPatience.Milliseconds())})
@@ -214,11 +232,11 @@ func decode(body []byte, request ua.Request, answer any) error {
 // A server that doesn't ends both by itself in time.
 func (c *Channel) Close(token *ua.NodeID) (isAnswered bool) {
 	defer c.conn.Close()
-	_ = c.conn.SetDeadline(time.Now().Add(time.Second))
+	const patience = time.Second
 	if token != nil {
-		_, err := c.exchange(ordinary, token, &ua.CloseSessionRequest{DeleteSubscriptions: true})
+		_, err := c.exchange(context.Background(), patience, ordinary, token, &ua.CloseSessionRequest{DeleteSubscriptions: true})
 		isAnswered = err == nil
 	}
-	_ = c.send(closing, nil, &ua.CloseSecureChannelRequest{})
+	_, _ = c.start(context.Background(), patience, &call{sort: closing}, nil, &ua.CloseSecureChannelRequest{})
 	return isAnswered
 }

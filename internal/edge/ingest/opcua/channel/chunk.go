@@ -41,9 +41,12 @@ func countSize(block int) int {
 }
 
 func (c *Channel) write(sort string, body []byte, isLast bool) error {
-	out, k := ua.NewBuffer([]byte(sort+map[bool]string{true: "F", false: "C"}[isLast])), c.current
+	out := ua.NewBuffer([]byte(sort + map[bool]string{true: "F", false: "C"}[isLast]))
 	out.WriteUint32(0)
+	c.mu.Lock()
+	k := c.current
 	out.WriteUint32(c.id)
+	c.mu.Unlock()
 	if sort == opening {
 		var thumbprint []byte
 		if k = c.opening; !c.IsNone() {
@@ -87,30 +90,6 @@ func (c *Channel) seal(k keys, chunk []byte, secretAt int) ([]byte, error) {
 	return slices.Concat(chunk[:secretAt], secret), err
 }
 
-// receive appends the answer to the last request. It passes over those to earlier ones, which were given up.
-func (c *Channel) receive(sort string, message []byte) ([]byte, error) {
-	for {
-		chunk, err := c.read()
-		if err != nil {
-			return nil, err
-		}
-		request, body, err := c.check(sort, chunk)
-		switch last := chunk[len(sort)]; {
-		case err != nil:
-			return nil, err
-		case request != c.request:
-		case len(message)+len(body) > largestMessage:
-			return nil, errTooLarge
-		case last == 'C':
-			message = append(message, body...)
-		case last != 'F':
-			return nil, statusIn(body)
-		default:
-			return append(message, body...), nil
-		}
-	}
-}
-
 // statusIn reads why a server has given up a message or the connection.
 func statusIn(body []byte) ua.StatusCode {
 	return ua.StatusCode(ua.NewBuffer(body).ReadUint32()) | ua.StatusBad
@@ -136,10 +115,10 @@ func (c *Channel) read() ([]byte, error) {
 	return c.in, nil
 }
 
-// check takes a chunk only if it is the server's next, and is of some sort.
+// check takes a chunk of some sort only if it is the server's next. It needs the mutex held.
 func (c *Channel) check(sort string, chunk []byte) (request uint32, body []byte, _ error) {
 	head, k, isFirst := ua.NewBuffer(chunk[channelAt:]), c.opening, c.current.EncryptionAlgorithm == nil
-	if id := head.ReadUint32(); string(chunk[:len(sort)]) != sort || id != c.id && !isFirst {
+	if id := head.ReadUint32(); sort != opening && sort != ordinary || id != c.id && !isFirst {
 		return 0, nil, errForged
 	}
 	if sort == opening {

@@ -25,8 +25,7 @@ func (w *wire) Write(p []byte) (int, error) { return w.held.Write(p) }
 type ends struct{ client, server Channel }
 
 func newEnds(policy string) *ends {
-	end := Channel{Security: Security{Policy: policy}, id: 7, request: 1}
-	e := &ends{end, end}
+	e := &ends{Channel{Security: Security{Policy: policy}, id: 7}, Channel{Security: Security{Policy: policy}, id: 7, request: 1}}
 	e.renew()
 	return e
 }
@@ -47,7 +46,16 @@ func (e *ends) chunk(body []byte, isLast bool) []byte {
 
 func (e *ends) receive(chunks ...[]byte) ([]byte, error) {
 	e.client.conn = &wire{held: *bytes.NewBuffer(slices.Concat(chunks...))}
-	return e.client.receive(ordinary, nil)
+	own := &call{sort: ordinary, done: make(chan error, 1)}
+	for e.client.calls = map[uint32]*call{1: own}; len(own.done) == 0; {
+		if err := e.client.receive(); err != nil {
+			return nil, err
+		}
+	}
+	if err := <-own.done; err != nil {
+		return nil, err
+	}
+	return own.body, nil
 }
 
 func (e *ends) takes(chunks ...[]byte) bool {

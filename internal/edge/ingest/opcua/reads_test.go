@@ -1,0 +1,173 @@
+package opcua
+
+import (
+	"context"
+	"fmt"
+	"slices"
+	"strings"
+	"sync"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/gopcua/opcua/ua"
+
+	"github.com/windsnap/windsnap/internal/base/chans"
+	"github.com/windsnap/windsnap/internal/base/must"
+	"github.com/windsnap/windsnap/internal/edge/ingest/direct"
+	"github.com/windsnap/windsnap/internal/edge/ingest/direct/directtest"
+	"github.com/windsnap/windsnap/internal/edge/ingest/opcua/channel"
+	"github.com/windsnap/windsnap/internal/sample"
+)
+
+// bridged is a server of steady nodes, some of which are on a device behind it. A request for one of those waits for that.
+type bridged struct {
+	secureChannel
+	nodes   int
+	isSlow  func(node uint32) bool
+	takes   time.Duration
+	refuses uint32 // A node, which is slow too once the subscription runs.
+
+	mu             sync.Mutex
+	published      time.Time
+	longestWait    time.Duration // For a Publish.
+	open, mostOpen int
+}
+
+func level() *ua.DataValue {
+	v := good(60, time.Since(noon).Seconds()-600)
+	v.UpdateMask()
+	return v
+}
+
+func (s *bridged) Call(ctx context.Context, _ *ua.NodeID, request ua.Request, answer any) error {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	wait := func(d time.Duration) {
+		s.open++
+		s.mostOpen = max(s.mostOpen, s.open)
+		s.mu.Unlock()
+		chans.Sleep(ctx, d)
+		s.mu.Lock()
+		s.open--
+	}
+	switch answer := answer.(type) {
+	case *ua.CreateMonitoredItemsResponse:
+		for _, item := range request.(*ua.CreateMonitoredItemsRequest).ItemsToCreate {
+			result := &ua.MonitoredItemCreateResult{RevisedQueueSize: 300}
+			if item.ItemToMonitor.NodeID.IntID() == s.refuses {
+				if result.StatusCode = ua.StatusBadNoCommunication; !s.published.IsZero() {
+					wait(s.takes)
+				}
+			}
+			answer.Results = append(answer.Results, result)
+		}
+	case *readResponse:
+		nodes := request.(*ua.ReadRequest).NodesToRead
+		if slices.ContainsFunc(nodes, func(n *ua.ReadValueID) bool { return s.isSlow(n.NodeID.IntID()) }) {
+			if wait(min(s.takes, channel.AnswerPatience)); s.takes > channel.AnswerPatience {
+				return ua.StatusBadTimeout
+			}
+		}
+		for range nodes {
+			value := level()
+			value.ServerTimestamp, answer.Results = time.Now(), append(answer.Results, (*dataValue)(value))
+		}
+	case *publishResponse:
+		s.publish(answer, wait)
+	}
+	return ctx.Err()
+}
+
+func (s *bridged) publish(answer *publishResponse, wait func(time.Duration)) {
+	isFirst := s.published.IsZero()
+	if !isFirst {
+		s.longestWait = max(s.longestWait, time.Since(s.published))
+	}
+	wait(200 * time.Millisecond)
+	now := time.Since(noon).Seconds()
+	if s.published, *answer = time.Now(), *notified(2, now); !isFirst {
+		return
+	}
+	var changes ua.DataChangeNotification
+	for node := uint32(1); int(node) <= s.nodes; node++ {
+		if node != s.refuses {
+			changes.MonitoredItems = append(changes.MonitoredItems, &ua.MonitoredItemNotification{ClientHandle: node, Value: level()})
+		}
+	}
+	*answer = *notified(1, now, level())
+	answer.Notification.Data[0].Body = must.Get(ua.Encode(&changes))
+}
+
+// check holds each node to a sample at least every so often, since some time. It returns the warnings.
+func (s *bridged) check(t *testing.T, line *directtest.Line, d *direct.Device, since sample.Time, longestStep func(node uint32) sample.Time) (warnings string) {
+	line.Look(func(g *directtest.Got) {
+		for i, sensor := range d.Sensors {
+			last, longest := since, longestStep(uint32(i+1))
+			for _, r := range append(slices.Clip(g.Readings[sensor.Name]), direct.Reading{Time: sample.Now()}) {
+				if r.Time-last > longest {
+					t.Errorf("%s has no sample for %v", sensor.Name, time.Duration(r.Time-last))
+				}
+				last = max(last, r.Time)
+			}
+		}
+		warnings = g.Warnings
+	})
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if s.longestWait > 2*asideAfter || s.mostOpen > mostProbes+4 {
+		t.Errorf("notifications waited for %v, and %d requests were open at once", s.longestWait, s.mostOpen)
+	}
+	return warnings
+}
+
+func (s *bridged) connect(t *testing.T) (*directtest.Line, *direct.Device) {
+	d := directtest.Device(fmt.Sprintf("name,count,unit,hz,on change,node\nlevel,%d,,1,,i={n}", s.nodes), "opc.tcp://plc", "")
+	return directtest.Connect(t, func(ctx context.Context, d *direct.Device, line direct.Line) error {
+		sub := &subscription{session: &session{channel: s}, line: line, next: 1, pace: usualPace}
+		must.Do(sub.monitor(ctx, d.Sensors))
+		return sub.run(ctx)
+	}, d), d
+}
+
+func TestASlowNodeCostsOnlyItself(t *testing.T) {
+	for _, takes := range []time.Duration{3 * time.Second, 8 * time.Second, 12 * time.Second} {
+		synctest.Test(t, func(t *testing.T) {
+			began := sample.Now()
+			mends := began + 30*sample.Second
+			s := &bridged{nodes: 100, takes: takes, refuses: 50, isSlow: func(node uint32) bool { return node == 7 || node == 90 && sample.Now() < mends }}
+			line, d := s.connect(t)
+			time.Sleep(time.Duration(mends - began))
+			within := func(longest sample.Time, except ...uint32) func(uint32) sample.Time {
+				return func(node uint32) sample.Time {
+					if slices.Contains(except, node) {
+						return sample.Hour
+					}
+					return longest
+				}
+			}
+			s.check(t, line, d, began, within(6*sample.Second, 7, 50, 90)) // While the slow ones are being found.
+			if got := s.check(t, line, d, began+10*sample.Second, within(1500*sample.Millisecond, 7, 50, 90)); !strings.Contains(got, "not changed: level 7, level 90.") {
+				t.Errorf("the warnings are %q", got)
+			}
+			time.Sleep(40 * time.Second)
+			if got := s.check(t, line, d, mends+25*sample.Second, within(1500*sample.Millisecond, 7, 50)); !strings.Contains(got, "not changed: level 7.") {
+				t.Errorf("once one has mended, the warnings are %q", got)
+			}
+			line.Look(func(g *directtest.Got) {
+				if n := len(g.Readings["level 7"]); takes > channel.AnswerPatience && n != 1 {
+					t.Errorf("a node that is never given has %d samples", n)
+				}
+			})
+		})
+	}
+}
+
+func TestAServerThatIsSlowOverEveryNodeStillGivesThemAll(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		began, s := sample.Now(), &bridged{nodes: 100, takes: 900 * time.Millisecond, isSlow: func(uint32) bool { return true }}
+		line, d := s.connect(t)
+		time.Sleep(time.Minute)
+		s.check(t, line, d, began, func(uint32) sample.Time { return 4 * sample.Second })
+	})
+}
