@@ -34,7 +34,12 @@ func (k *Keeper) pollToSpare(ctx context.Context, edge string, request tallyRequ
 		return nil, err
 	}
 	var turbines []int
-	if k.Read(func(s *state.State) { turbines = s.MayHaveReadApart(edge) }); turbines != nil {
+	var wasUnseen bool
+	k.Read(func(s *state.State) { turbines, wasUnseen = s.MayHaveReadApart(edge), s.MayHaveReadUnseen(edge) })
+	if wasUnseen {
+		return nil, fmt.Errorf("%s %w: since it was last heard, the farm has been without a quorum, and it may have gone on reading turbines; bring it back if you can", edge, ErrOnlyCopy)
+	}
+	if turbines != nil {
 		return nil, fmt.Errorf("%s %w: since it went down, the others have at times had no connection to turbine %d, which it may have gone on reading; bring it back if you can",
 			edge, ErrOnlyCopy, turbines[0])
 	}

@@ -4,6 +4,7 @@ import (
 	"maps"
 	"slices"
 
+	"github.com/windsnap/windsnap/internal/catalog"
 	"github.com/windsnap/windsnap/internal/sample"
 )
 
@@ -35,4 +36,15 @@ func (o Outages) With(more Outages, now sample.Time) Outages {
 		}
 	}
 	return all
+}
+
+// MayHaveReadUnseen reports whether the ledger has stood still since an edge that is down last spoke, at a farm that reads some turbine itself.
+// Edges that were off meanwhile have noted no outage.
+func (s *State) MayHaveReadUnseen(edge string) bool {
+	if s.View.Edges[edge].Role != Down || s.Catalog() == nil || s.Catalog().Farm(s.Farm) == nil {
+		return false
+	}
+	isRead := func(t catalog.Turbine) bool { return len(t.Addresses) > 0 }
+	isSince := func(still Standstill) bool { return still.Span.To > s.Accounted[edge] }
+	return slices.ContainsFunc(s.Catalog().Farm(s.Farm).Turbines, isRead) && slices.ContainsFunc(s.Standstills, isSince)
 }

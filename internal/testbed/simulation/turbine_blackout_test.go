@@ -2,6 +2,7 @@ package simulation
 
 import (
 	"context"
+	"strings"
 	"sync/atomic"
 	"testing"
 	"testing/synctest"
@@ -55,6 +56,27 @@ func failInTurn(t *testing.T, mayLose sample.Time) {
 		}
 		if !isReadByLast[1].Load() && !isReadByLast[2].Load() && !isReadByLast[3].Load() {
 			r.Errorf("the last edge read no turbine")
+		}
+	})
+}
+
+// Two edges were off while the third read on, so they have noted no outage.
+func TestAnEdgeThatHasReadTurbinesAloneIsRetiredOnlyWithItsData(t *testing.T) {
+	t.Parallel()
+	synctest.Test(t, func(t *testing.T) {
+		run, finish := newRun(t, &script{seed: firstOfTurbines + 1, hq: 1, farms: 1, edges: 3, turbines: 3})
+		defer finish()
+		r := &readRun{run: run, controllers: controllers{origin: run.origin}}
+		r.add(fault{kind: powerOff, at: 15 * second, length: 15 * second, farm: 1, machine: 1})
+		r.add(fault{kind: powerOff, at: 15 * second, length: 15 * second, farm: 1, machine: 2})
+		r.add(fault{kind: powerOff, at: 29 * second, length: never, farm: 1, machine: 3})
+		run.protocols = r.protocols
+		r.build()
+		r.commission()
+		r.perform()
+		r.sleepUntil(55 * second)
+		if err := r.groups[1].machines[0].api.Retire(r.ctx, "f1-edge-3"); err == nil || !strings.Contains(err.Error(), "gone on reading") {
+			r.Errorf("to retire it gives %v", err)
 		}
 	})
 }
