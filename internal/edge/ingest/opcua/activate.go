@@ -23,10 +23,15 @@ func (s *session) connect(ctx context.Context) error {
 	if s.channel != nil {
 		s.channel.Close(nil)
 	}
-	opened, err := channel.Open(ctx, s.address, s.Security)
+	opened, err := s.dial(ctx, s)
 	if err != nil {
 		return err
 	}
+	return s.moveTo(ctx, opened)
+}
+
+// moveTo leaves the channel that the session has had as it is.
+func (s *session) moveTo(ctx context.Context, opened secureChannel) error {
 	s.channel = opened
 	keys, err := s.Asymmetric(s.Policy)
 	if err == nil && s.token == nil {

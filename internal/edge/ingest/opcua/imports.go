@@ -86,7 +86,7 @@ func (sub *subscription) adopt(ctx context.Context, sensors []direct.Sensor, lin
 			gone = append(gone, &it)
 			continue
 		}
-		it.Sensor, it.last.Sensor, it.isProbed = &sensors[places[i]], places[i], false
+		it.Sensor, it.last.Sensor, it.suspicion = &sensors[places[i]], places[i], suspicion{}
 		if items[places[i]] = it; it.OnChange && it.last.Time != 0 && !it.isLost {
 			it.last.Initial = true
 			first = append(first, it.last)
@@ -97,6 +97,7 @@ func (sub *subscription) adopt(ctx context.Context, sensors []direct.Sensor, lin
 			sub.former[handle] = places[was]
 		}
 	}
+	sub.leaveSecond(ctx)
 	sub.line = newRelay(line, before, places, len(sensors), sub.message.Unread)
 	sub.items, sub.former, sub.message.Readings, sub.reads = items, append(sub.former, places...), first, nil
 	sub.remove(ctx, gone)

@@ -3,6 +3,7 @@ package opcua
 import (
 	"cmp"
 	"context"
+	"errors"
 	"slices"
 	"time"
 
@@ -81,18 +82,27 @@ func (sub *subscription) startReads(ctx context.Context, quiet []int32) (begun [
 	if open[ofSound] == 0 && sound != nil && !time.Now().Before(sub.steadyAfter) {
 		start(ofSound, sound)
 	}
-	for len(unproved) > 0 && open[probe] < mostProbes {
-		n := min(sub.items[unproved[0]].lot, len(unproved))
+	hasRoom := func() bool { return sub.second == nil || open[probe]+open[ofSuspects] == 0 }
+	slices.SortStableFunc(unproved, func(a, b int32) int { return sub.items[b].lot - sub.items[a].lot }) // The likelier to be sound go first.
+	for len(unproved) > 0 && open[probe] < mostProbes && hasRoom() {
+		lot, n := sub.items[unproved[0]].lot, 1
+		for n < min(lot, len(unproved)) && sub.items[unproved[n]].lot == lot {
+			n++
+		}
 		start(probe, unproved[:n])
 		unproved = unproved[n:]
 	}
-	if open[probe] == 0 && slow != nil { // It may have mended before the other suspects.
+	isProbesTurn := sub.second == nil || sub.lastSort != probe
+	if open[probe] == 0 && slow != nil && hasRoom() && isProbesTurn { // It may have mended before the other suspects.
 		slices.SortStableFunc(slow, func(a, b int32) int { return sub.items[a].provedSlow.Compare(sub.items[b].provedSlow) })
 		start(probe, slow[:1])
 		slow = slow[1:]
 	}
-	if rest := append(unproved, slow...); open[ofSuspects] == 0 && len(rest) > 0 {
+	if rest := append(unproved, slow...); open[ofSuspects] == 0 && len(rest) > 0 && hasRoom() {
 		start(ofSuspects, rest)
+	}
+	if sub.second != nil && !slices.ContainsFunc(sub.items, func(it item) bool { return it.lot != 0 }) {
+		sub.leaveSecond(ctx)
 	}
 	return begun
 }
@@ -107,12 +117,24 @@ func (sub *subscription) startRead(ctx context.Context, sort readSort, sensors [
 		}
 		r.asked, nodes = append(r.asked, asked{i, it.asked, it.last.Time, it.steadyAt}), append(nodes, it.request.ItemToMonitor)
 	}
+	var second *secondSession
+	if sort != ofSound {
+		second, sub.lastSort = sub.second, sort
+	}
 	r.aside = sub.setAside(func(s *session) (err error) {
+		if second != nil {
+			if s, err = second.open(ctx, s); err != nil {
+				return err
+			}
+		}
 		r.results, err = inParts(nodes, func(nodes []*ua.ReadValueID) ([]*dataValue, error) {
 			request := &ua.ReadRequest{MaxAge: millis(sample.Second / 2), TimestampsToReturn: ua.TimestampsToReturnBoth, NodesToRead: nodes}
 			answer, err := ask[readResponse](ctx, s, request)
 			return answer.Results, err
 		})
+		if second != nil && err != nil {
+			second.mend(ctx)
+		}
 		return err
 	})
 	sub.reads = append(sub.reads, r)
@@ -120,13 +142,20 @@ func (sub *subscription) startRead(ctx context.Context, sort readSort, sensors [
 }
 
 // takeReads gives samples for those that are done.
-func (sub *subscription) takeReads() {
+func (sub *subscription) takeReads(ctx context.Context) {
 	sub.reads = slices.DeleteFunc(sub.reads, func(r *read) bool {
+		isDue := !r.isOverdue && time.Since(r.began) >= overdueAfter
+		if isDue && r.sort == ofSound { // Its answer may have come just before the notification.
+			awaitBriefly(ctx, r.aside)
+		}
 		if !r.isDone() {
-			if !r.isOverdue && time.Since(r.began) >= overdueAfter {
+			if isDue {
 				sub.suspect(r)
 			}
 			return false
+		}
+		if errors.Is(r.err, errNoSecond) {
+			sub.doWithoutSecond()
 		}
 		if r.sort == ofSound && !r.isOverdue { // The server may do nothing else meanwhile, so a slow one is asked less often. A longer pause would let the values go stale.
 			sub.steadyAfter = r.began.Add(r.took + min(10*r.took, time.Second))

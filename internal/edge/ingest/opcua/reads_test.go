@@ -3,6 +3,7 @@ package opcua
 import (
 	"context"
 	"fmt"
+	"io"
 	"slices"
 	"strings"
 	"sync"
@@ -27,6 +28,9 @@ type bridged struct {
 	isSlow  func(node uint32) bool
 	takes   time.Duration
 	refuses uint32 // A node, which is slow too once the subscription runs.
+	// isSerial says that it takes each channel's requests in turn. It has room for mostSessions.
+	isSerial               bool
+	sessions, mostSessions int
 
 	mu             sync.Mutex
 	published      time.Time
@@ -62,6 +66,11 @@ func (s *bridged) Call(ctx context.Context, _ *ua.NodeID, request ua.Request, an
 			}
 			answer.Results = append(answer.Results, result)
 		}
+	case *ua.CreateSessionResponse:
+		if s.sessions == s.mostSessions {
+			return ua.StatusBadTooManySessions
+		}
+		s.sessions, answer.AuthenticationToken = s.sessions+1, ua.NewTwoByteNodeID(1)
 	case *readResponse:
 		nodes := request.(*ua.ReadRequest).NodesToRead
 		if slices.ContainsFunc(nodes, func(n *ua.ReadValueID) bool { return s.isSlow(n.NodeID.IntID()) }) {
@@ -99,13 +108,13 @@ func (s *bridged) publish(answer *publishResponse, wait func(time.Duration)) {
 	answer.Notification.Data[0].Body = must.Get(ua.Encode(&changes))
 }
 
-// check holds each node to a sample at least every so often, since some time. It returns the warnings.
-func (s *bridged) check(t *testing.T, line *directtest.Line, d *direct.Device, since sample.Time, longestStep func(node uint32) sample.Time) (warnings string) {
+// check holds all but some nodes to a sample at least every so often, since some time. It returns the warnings.
+func (s *bridged) check(t *testing.T, line *directtest.Line, d *direct.Device, since, longest sample.Time, except ...int) (warnings string) {
 	line.Look(func(g *directtest.Got) {
 		for i, sensor := range d.Sensors {
-			last, longest := since, longestStep(uint32(i+1))
+			last := since
 			for _, r := range append(slices.Clip(g.Readings[sensor.Name]), direct.Reading{Time: sample.Now()}) {
-				if r.Time-last > longest {
+				if r.Time-last > longest && !slices.Contains(except, i+1) {
 					t.Errorf("%s has no sample for %v", sensor.Name, time.Duration(r.Time-last))
 				}
 				last = max(last, r.Time)
@@ -115,7 +124,7 @@ func (s *bridged) check(t *testing.T, line *directtest.Line, d *direct.Device, s
 	})
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	if s.longestWait > 2*asideAfter || s.mostOpen > mostProbes+4 {
+	if s.longestWait > time.Second || s.mostOpen > mostProbes+4 {
 		t.Errorf("notifications waited for %v, and %d requests were open at once", s.longestWait, s.mostOpen)
 	}
 	return warnings
@@ -125,6 +134,11 @@ func (s *bridged) connect(t *testing.T) (*directtest.Line, *direct.Device) {
 	d := directtest.Device(fmt.Sprintf("name,count,unit,hz,on change,node\nlevel,%d,,1,,i={n}", s.nodes), "opc.tcp://plc", "")
 	return directtest.Connect(t, func(ctx context.Context, d *direct.Device, line direct.Line) error {
 		sub := &subscription{session: &session{channel: s}, line: line, next: 1, pace: usualPace}
+		if s.isSerial {
+			sub.dial = func(context.Context, *session) (secureChannel, error) { return newOneAtATime(s), nil }
+			sub.Policy, sub.userPolicy, sub.channel = ua.SecurityPolicyURINone, &ua.UserTokenPolicy{}, nil
+			must.Do(sub.connect(ctx))
+		}
 		must.Do(sub.monitor(ctx, d.Sensors))
 		return sub.run(ctx)
 	}, d), d
@@ -138,20 +152,12 @@ func TestASlowNodeCostsOnlyItself(t *testing.T) {
 			s := &bridged{nodes: 100, takes: takes, refuses: 50, isSlow: func(node uint32) bool { return node == 7 || node == 90 && sample.Now() < mends }}
 			line, d := s.connect(t)
 			time.Sleep(time.Duration(mends - began))
-			within := func(longest sample.Time, except ...uint32) func(uint32) sample.Time {
-				return func(node uint32) sample.Time {
-					if slices.Contains(except, node) {
-						return sample.Hour
-					}
-					return longest
-				}
-			}
-			s.check(t, line, d, began, within(6*sample.Second, 7, 50, 90)) // While the slow ones are being found.
-			if got := s.check(t, line, d, began+10*sample.Second, within(1500*sample.Millisecond, 7, 50, 90)); !strings.Contains(got, "not changed: level 7, level 90.") {
+			s.check(t, line, d, began, 6*sample.Second, 7, 50, 90) // While the slow ones are being found.
+			if got := s.check(t, line, d, began+10*sample.Second, 1500*sample.Millisecond, 7, 50, 90); !strings.Contains(got, "not changed: level 7, level 90.") {
 				t.Errorf("the warnings are %q", got)
 			}
 			time.Sleep(40 * time.Second)
-			if got := s.check(t, line, d, mends+25*sample.Second, within(1500*sample.Millisecond, 7, 50)); !strings.Contains(got, "not changed: level 7.") {
+			if got := s.check(t, line, d, mends+25*sample.Second, 1500*sample.Millisecond, 7, 50); !strings.Contains(got, "not changed: level 7.") {
 				t.Errorf("once one has mended, the warnings are %q", got)
 			}
 			line.Look(func(g *directtest.Got) {
@@ -168,6 +174,70 @@ func TestAServerThatIsSlowOverEveryNodeStillGivesThemAll(t *testing.T) {
 		began, s := sample.Now(), &bridged{nodes: 100, takes: 900 * time.Millisecond, isSlow: func(uint32) bool { return true }}
 		line, d := s.connect(t)
 		time.Sleep(time.Minute)
-		s.check(t, line, d, began, func(uint32) sample.Time { return 4 * sample.Second })
+		s.check(t, line, d, began, 4*sample.Second)
+	})
+}
+
+// oneAtATime is a channel of a server that is serial.
+type oneAtATime struct {
+	*bridged
+	turn, closed chan struct{}
+}
+
+func newOneAtATime(s *bridged) *oneAtATime {
+	return &oneAtATime{s, make(chan struct{}, 1), make(chan struct{})}
+}
+
+func (c *oneAtATime) Call(ctx context.Context, token *ua.NodeID, request ua.Request, answer any) error {
+	select {
+	case c.turn <- struct{}{}:
+		defer func() { <-c.turn }()
+		return c.bridged.Call(ctx, token, request, answer)
+	case <-c.closed:
+		return io.EOF
+	}
+}
+
+func (*oneAtATime) Limit(uint32) {}
+
+func (c *oneAtATime) Close(token *ua.NodeID) bool {
+	close(c.closed)
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if token != nil {
+		c.sessions--
+	}
+	return true
+}
+
+func TestASlowNodeHoldsUpNoNotificationOfAServerThatTakesOneRequestAtATime(t *testing.T) {
+	for _, takes := range []time.Duration{3 * time.Second, 12 * time.Second} {
+		synctest.Test(t, func(t *testing.T) {
+			began := sample.Now()
+			mends := began + sample.Minute
+			s := &bridged{nodes: 100, takes: takes, isSerial: true, mostSessions: 2, isSlow: func(node uint32) bool { return node == 7 && sample.Now() < mends }}
+			line, d := s.connect(t)
+			time.Sleep(time.Minute)
+			s.check(t, line, d, began+45*sample.Second, 1500*sample.Millisecond, 7)
+			time.Sleep(30 * time.Second)
+			if got := s.check(t, line, d, mends+15*sample.Second, 1500*sample.Millisecond); got != "" || s.sessions != 1 {
+				t.Errorf("once it has mended, there are %d sessions, and the warnings %q", s.sessions, got)
+			}
+		})
+	}
+}
+
+func TestSuchAServerWithNoRoomForASecondSessionStillGivesEveryNode(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		s := &bridged{nodes: 20, takes: 2 * time.Second, isSerial: true, mostSessions: 1, isSlow: func(node uint32) bool { return node == 7 }}
+		line, d := s.connect(t)
+		time.Sleep(time.Minute)
+		line.Look(func(g *directtest.Got) {
+			for _, sensor := range d.Sensors {
+				if n := len(g.Readings[sensor.Name]); n < 15 || g.Err != nil {
+					t.Errorf("%s has %d samples (%v)", sensor.Name, n, g.Err)
+				}
+			}
+		})
 	})
 }

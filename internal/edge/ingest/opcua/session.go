@@ -56,6 +56,7 @@ func (e *UntrustedError) Error() string {
 // secureChannel is a channel.Channel.
 type secureChannel interface {
 	Call(ctx context.Context, token *ua.NodeID, request ua.Request, answer any) error
+	Limit(size uint32)
 	Close(token *ua.NodeID) (isAnswered bool)
 }
 
@@ -63,6 +64,7 @@ type secureChannel interface {
 type session struct {
 	channel.Security
 	address        string
+	dial           func(context.Context, *session) (secureChannel, error)
 	user           login
 	userPolicy     *ua.UserTokenPolicy
 	channel        secureChannel
@@ -107,7 +109,9 @@ func endpointsOf(ctx context.Context, address string) ([]*ua.EndpointDescription
 
 // choose never settles for less than signing and encryption, whatever the endpoints offer: anybody may have written their list.
 func (c *Client) choose(address catalog.Address, endpoints []*ua.EndpointDescription, certificates []string) (*session, error) {
-	s := &session{address: address.String()}
+	s := &session{address: address.String(), dial: func(ctx context.Context, s *session) (secureChannel, error) {
+		return channel.Open(ctx, s.address, s.Security)
+	}}
 	if slices.Contains(certificates, catalog.Unsecured) {
 		s.Policy = ua.SecurityPolicyURINone
 		if s.userPolicy = userPolicyOf(pick(endpoints, ua.MessageSecurityModeNone, s.Policy), ua.UserTokenTypeAnonymous); s.userPolicy == nil {

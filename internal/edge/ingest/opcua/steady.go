@@ -98,7 +98,7 @@ func (sub *subscription) askForSteady(ctx context.Context) {
 	if !m.Span.Empty() { // A backlog may have their changes.
 		return
 	}
-	sub.takeReads()
+	sub.takeReads(ctx)
 	var quiet []int32
 	for i := range sub.items {
 		if sub.isQuiet(&sub.items[i], m.Span.To) {
@@ -107,7 +107,7 @@ func (sub *subscription) askForSteady(ctx context.Context) {
 	}
 	if begun := sub.startReads(ctx, quiet); begun != nil {
 		awaitBriefly(ctx, begun...)
-		sub.takeReads()
+		sub.takeReads(ctx)
 	}
 	if sub.isSlow() && len(m.Readings) > 0 {
 		m.Span.To++

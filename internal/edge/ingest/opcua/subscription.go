@@ -57,6 +57,7 @@ type subscription struct {
 	// steadyAfter is when sound nodes that are quiet may next be asked for.
 	steadyAfter time.Time
 	reads       []*read // The open ones.
+	serial
 	// brokenAt is the end of the last message that lacked something.
 	brokenAt sample.Time
 	// newest is the time of the latest change in the notification at hand. leastLag is the soonest after its time that any has been published.
@@ -96,6 +97,7 @@ func (c *Client) subscribe(ctx context.Context, line direct.Line, own, before *t
 	}
 	defer func() {
 		if !errors.Is(err, errYielded) {
+			sub.leaveSecond(ctx)
 			sub.close(ctx)
 		}
 	}()
@@ -132,7 +134,7 @@ func (sub *subscription) begin(ctx context.Context, sensors []direct.Sensor) err
 func (sub *subscription) run(ctx context.Context) error {
 	for heard := time.Now(); ; {
 		logged := sub.acknowledgements()
-		answer, err := ask[publishResponse](ctx, sub.session, &ua.PublishRequest{SubscriptionAcknowledgements: logged})
+		answer, err := sub.publish(ctx, &ua.PublishRequest{SubscriptionAcknowledgements: logged})
 		if err == nil {
 			sub.unacknowledged = sub.unacknowledged[len(logged):]
 			err = sub.take(ctx, answer)
