@@ -57,7 +57,9 @@ func (r *reader) compare(ctx context.Context, from, to int, isWanted func(sensor
 		}
 	}
 	searches := r.searchesFor(messages, own, isTakeover || hasFirstValues)
-	r.gather(ctx, searches)
+	if r.gather(ctx, searches); isTakeover {
+		r.relook.note(searches)
+	}
 	logged, made := r.farmsIn(searches, own)
 	r.compareMade(ctx, made, r.held[from:])
 	v, kinds := r.rivals(sample.Now()), r.all.Inputs.Sink.Catalog().Kinds

@@ -37,15 +37,16 @@ type meter struct {
 	read, largestRead, written int
 }
 
-func (m *meter) Gather(ctx context.Context, q log.Query) []log.Entry {
-	entries, size := m.Sink.Gather(ctx, q), 0
+func (m *meter) GatherWhole(ctx context.Context, q log.Query) ([]log.Entry, bool) {
+	entries, isWhole := m.Sink.GatherWhole(ctx, q)
+	size := 0
 	for i := range entries {
 		size += len(entries[i].Only(q.Kinds).Data)
 	}
 	m.mu.Lock()
 	defer m.mu.Unlock()
 	m.read, m.largestRead = m.read+size, max(m.largestRead, size)
-	return entries
+	return entries, isWhole
 }
 
 func (m *meter) Add(ctx context.Context, gateway string, e log.Entry, kept func()) error {

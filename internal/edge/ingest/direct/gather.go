@@ -15,7 +15,7 @@ import (
 // Edges compare most when they are busiest. So a comparison reads the logs only around its own messages, however old those are.
 
 const (
-	// gatherPatience is how long a reader waits for an edge that hangs. What only that one has is then written again.
+	// gatherPatience is how long a reader waits for an edge that hangs. What it could not see is then written again, and a takeover is repeated.
 	gatherPatience = 300 * time.Millisecond
 	// arrivesWithin is how much earlier or later another edge may have got a sample, where only its arrival can find it.
 	arrivesWithin = 3 * sample.Second
@@ -29,6 +29,7 @@ type search struct {
 	kinds   []sample.KindID
 	span    sample.Span
 	entries []log.Entry
+	isWhole bool // No entry is only on edges that did not answer.
 }
 
 type searchSort struct {
@@ -114,11 +115,26 @@ func (r *reader) gather(ctx context.Context, searches []*search) {
 	var reads sync.WaitGroup
 	for _, s := range searches {
 		reads.Go(func() {
-			s.entries = r.all.Inputs.Sink.Gather(ctx, log.Query{Turbine: r.Turbine, Kinds: sample.KindsOf(s.kinds...), Span: s.span, Arrived: !s.isExact})
+			s.entries, s.isWhole = r.all.Inputs.Sink.GatherWhole(ctx, log.Query{Turbine: r.Turbine, Kinds: sample.KindsOf(s.kinds...), Span: s.span, Arrived: !s.isExact})
 		})
 	}
 	reads.Wait()
 }
+
+// relook is when a takeover is repeated because it may not have seen the farm's last changes. It waits twice as long each time.
+type relook struct{ at, after sample.Time }
+
+// note takes a takeover's searches.
+func (l *relook) note(searches []*search) {
+	if slices.ContainsFunc(searches, func(s *search) bool { return s.onChange && !s.isWhole }) {
+		l.after = min(max(2*l.after, sample.Second/2), sample.Minute)
+		l.at = sample.Now() + l.after
+	} else {
+		*l = relook{}
+	}
+}
+
+func (l *relook) isDue(now sample.Time) bool { return l.at != 0 && now >= l.at }
 
 // farmsIn returns the samples that some searches have found, and the made ones among those, by sensor. It takes how many to expect.
 func (d *Device) farmsIn(searches []*search, own [][]Reading) (farms, made [][]Reading) {

@@ -8,6 +8,7 @@ import (
 	"github.com/windsnap/windsnap/internal/base/must"
 	"github.com/windsnap/windsnap/internal/catalog"
 	"github.com/windsnap/windsnap/internal/edge/ingest/field"
+	"github.com/windsnap/windsnap/internal/edge/log"
 	"github.com/windsnap/windsnap/internal/edge/series"
 	"github.com/windsnap/windsnap/internal/net/trust"
 	"github.com/windsnap/windsnap/internal/sample"
@@ -309,4 +310,22 @@ func TestAnEdgeThatIsReplacedStaysUntilTheFarmHasEveryValueFromItsSuccessor(t *t
 			}
 		})
 	}
+}
+
+// The edges that have the pulse's start don't answer the standby's look at the logs in time.
+func TestAPulseEndsThoughTheTakeoverCouldNotSeeIt(t *testing.T) {
+	onBothServers(t, func(f *farm) {
+		f.edges["a"].seesPulse.Store(true)
+		pulse := sample.Now()
+		f.Away.Store(new(func(e *log.Entry) bool { return pulse < e.Arrived && e.Arrived <= pulse+step }))
+		time.Sleep(time.Duration(step))
+		f.edges["a"].stop()
+		f.place("b", "")
+		time.Sleep(10 * time.Second)
+		f.Away.Store(nil)
+		time.Sleep(10 * time.Second)
+		if got := f.Value(door, sample.Now()-sample.Second); got != "0" {
+			f.t.Errorf("the door is %s", got)
+		}
+	})
 }

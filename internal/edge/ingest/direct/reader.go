@@ -59,6 +59,7 @@ type reader struct {
 	// tookOver is the time of the last takeover's newest message, and lag is that one's. epoch is the farm's view then.
 	tookOver, lag sample.Time
 	epoch         uint64
+	relook        relook
 	hasVouched    bool // On this connection.
 	standsIn      bool // It has had to copy, and has heard no writer since.
 	// lastChange has the latest time among each sensor's changes since it was vouched for, or zero until it is.
@@ -262,7 +263,9 @@ func (r *reader) mustVouch(m *held, v *rivals) bool {
 	// Before this, a takeover could void no other connection's doubt.
 	ofAge := m.connected + series.AliveGap
 	hasDrifted := max(m.lag-r.lag, r.lag-m.lag) > mostDrift && m.lag <= lastvalue.MostLag
-	return r.hasChanges && (isOutdone || hasDrifted || r.tookOver <= ofAge && ofAge < m.at)
+	// One that is out of touch takes over again with the next view.
+	mustRelook := r.relook.isDue(m.read) && r.all.Inputs.Sink.Healthy()
+	return r.hasChanges && (isOutdone || hasDrifted || mustRelook || r.tookOver <= ofAge && ofAge < m.at)
 }
 
 // end is for a connection that was last heard at some time.

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"fmt"
+	"sync"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -173,20 +174,26 @@ type plant struct {
 	hasChanged bool
 	// slowRead is how long the first Read takes.
 	slowRead time.Duration
-	sent     uint32
-	oil      *ua.DataValue
+
+	mu   sync.Mutex // A Publish goes on beside that.
+	sent uint32
+	oil  *ua.DataValue
 }
 
 func (p *plant) Call(ctx context.Context, _ *ua.NodeID, _ ua.Request, answer any) error {
 	switch answer := answer.(type) {
 	case *readResponse:
 		time.Sleep(p.slowRead)
+		p.mu.Lock()
+		defer p.mu.Unlock()
 		p.oil.ServerTimestamp, p.slowRead = time.Now(), 0
-		answer.Results = []*dataValue{(*dataValue)(p.oil)}
+		answer.Results = []*dataValue{new(dataValue(*p.oil))}
 	case *ua.CreateMonitoredItemsResponse:
 		answer.Results = []*ua.MonitoredItemCreateResult{{RevisedQueueSize: 300}, {RevisedQueueSize: 300}}
 	case *publishResponse:
 		time.Sleep(200 * time.Millisecond)
+		p.mu.Lock()
+		defer p.mu.Unlock()
 		now := time.Since(noon).Seconds()
 		var changes ua.DataChangeNotification
 		report := func(handle uint32, v *ua.DataValue) *ua.DataValue {
