@@ -6,13 +6,20 @@
 
 **Cause.** No Publish is sent while a Read waits, and the next Read followed within 1 s.
 
-**It is open.** A node with `yes` or `no` under `on change` is never read that way. Asking again for a refused node is in the same loop.
-
 **What failed.** A Read was given up after 0.6 s, the session moved to a new channel, and for 5 minutes quiet nodes got samples from the server's having published no change. That passed the case, also with node-opcua, and was undone when an independent test found two new bugs in it:
 
 - **gauge-1.** A dead device's server may publish nothing, and say so only in a slow Read. The node then had good samples for as long as it was dead, in complete records, and was never silent.
 - **gauge-2.** Some servers end a session with its connection. Both edges gave up their Reads at once, and lost 0.7 s of every sensor, and an alert.
 
-**Still to try.** Reads on a second session, in a goroutine of their own, always awaited. The slow node must be found and asked for apart, or the other steady nodes are silent with it. A server with no room for that session needs today's way.
+**Fix.** The channel has several requests open. Reads, and requests for refused nodes, are made aside, and a Publish waits 0.2 s for them at most. Every Read is awaited, and only its answer gives a sample.
+The nodes of a Read that is 0.5 s overdue are asked for apart, in lots that shrink by eight, until the slow ones are found and named.
 
-**Test.** `TestKnownASlowReadHoldsUpNoNotification`, an expected failure.
+That was not enough for the finder's server, which takes each connection's requests in turn. There the session moves to a new channel before it leaves the old one, so a server that refuses that loses nothing. The suspects are then asked for in a second session, which is closed when they have mended.
+
+**Not chosen.** A second session for all Reads, from the start. It doubles the sessions that a server must allow, and could take the room of another edge's first.
+
+**Cost.** While a slow node is being found, the steady ones that were asked for with it get no samples: a few seconds, or on such a server up to 10 s for each round of that.
+
+**What is left** is the server's. One that does nothing else during a Read, or has no room for the second session, still holds up its notifications.
+
+**Tests.** `opcua/reads_test.go`, which replaces the expected failure. The finder's script gave six alerts of six within 0.1 s, with Reads of 3 and of 12 s.
