@@ -6,14 +6,12 @@ With "No wrong answer", what is left concerns only tests, cost or reach. Open on
 
 | Bug | What goes wrong | State |
 |---|---|---|
-| [direct-doubt](direct-doubt.md) | an OPC UA counter was listed as unknown for 43 ms around an edge's cut-off | Open |
 | [slow-hq-failover](slow-hq-failover.md) | pictures took 8 s when one of headquarters' machines failed | Open |
 | [old-port-drain](old-port-drain.md) | a trial that closes a port may pass on what came through it | Mended |
 | [seed-72011202](seed-72011202.md) | switches that a gateway loses with its name are put down to the source or the farm | The check was wrong |
 | [shown-again](shown-again.md) | an edge that returns alone from a power cut shows committed alerts as new | Open |
 | [twin-signs](twin-signs.md) | a twin's lagging stream hides a switch's silence | Mended |
 | [held-silence](held-silence.md) | silences ring for gateways that the farm holds back | Mended |
-| [outside-4](outside-4.md) | one slow OPC UA node delays the whole turbine, and raises a false silence | Open |
 | [sec-1](sec-1.md) | a credential that is used at a farm works at headquarters | Open |
 | [slow-not-dated](slow-not-dated.md) | after a failover, a slow sensor's record is `not_dated` | Open |
 | [steady-step](steady-step.md) | a steady sensor's record lists no step of its clock | Open |
@@ -1160,3 +1158,7 @@ With "No wrong answer", what is left concerns only tests, cost or reach. Open on
 | [frozen-orphan](frozen-orphan.md) | a node that was paused just before its launcher was killed stayed for good | Mended in part |
 | [seed-978000027](seed-978000027.md) | an alert just after an import stays provisional while an edge is dead | Mended |
 | [seed-87750009](seed-87750009.md) | the simulation's gateway left out samples of a rounded second | Mended |
+| [direct-doubt](direct-doubt.md) | an OPC UA counter was listed as unknown for 43 ms around an edge's cut-off | Mended |
+| [unseen-pulse](unseen-pulse.md) | a switch stays at a pulse's value if a takeover's look at the logs times out | Mended |
+| [outside-4](outside-4.md) | one slow OPC UA node delays the whole turbine, and raises a false silence | Mended |
+| [depot-1](depot-1.md) | `retire` lets go of an edge that read turbines while the others were off | Mended |
