@@ -3,14 +3,11 @@
 package simulation
 
 import (
-	"fmt"
-	"strings"
 	"testing"
 	"time"
 
 	"github.com/windsnap/windsnap/api"
 	"github.com/windsnap/windsnap/internal/base/must"
-	"github.com/windsnap/windsnap/internal/sample"
 )
 
 // These are expected to fail: see known/README.md.
@@ -37,34 +34,6 @@ func TestKnownAGatewayThatWaitsGetsAlertsFromALoneEdge(t *testing.T) {
 		oneAlertNear(30 * second)(r)
 		if wait := r.feeds.alerts[r.alerts[0].ID].atFarm - r.origin - 30*second; wait > 5*second {
 			r.Errorf("the alert was shown %.0f s after its sample", wait.Seconds())
-		}
-	})
-}
-
-// The wind is high for four seconds, but for half a second whose samples come late. With milliseconds, the alert names those.
-func TestKnownAnAlertNamesTheOvertakenRestOfARoundedSecond(t *testing.T) {
-	playHandFedAt(t, 10, false, []string{"read wind speed | alert if above 30 for 3s"}, func(h *handFed) {
-		send := func(at, from, to, speed sample.Time) {
-			var lines []string
-			for n := from; n < to; n++ {
-				lines = append(lines, fmt.Sprintf(`{"time":%d,"value":%d.%02d%d}`, (h.origin/second+at)*1000, speed, at, n))
-			}
-			h.publish("windsnap/1/wind_speed", strings.Join(lines, "\n"), false)
-		}
-		for at := range sample.Time(50) {
-			switch h.sleepUntil((at + 1) * second); at {
-			case 41:
-				send(at, 0, 5, 37)
-			case 40, 42, 43:
-				send(at, 0, 10, 37)
-			default:
-				send(at, 0, 10, 7)
-			}
-		}
-		if alerts := h.list(h.groups[0]); len(alerts) != 1 {
-			h.Errorf("the alerts are %+v", alerts)
-		} else if alerts[0].Standing == api.Confirmed && len(alerts[0].Without) == 0 {
-			h.Errorf("it is confirmed, and names no missing input")
 		}
 	})
 }

@@ -396,11 +396,10 @@ func (a *audit) checkValue(rec *record) {
 	}
 	for _, stream := range rec.streams() {
 		isTested := stream.Step == len(rule.Steps) && (alert.Turbine == 0 || stream.Turbine == alert.Turbine)
-		samples := rec.samples[stream]
-		if stream.Step == 0 && a.whole.Kinds[stream.Kind].OnChange { // Its record begins with its last change. If that has not been restated in the window, it is unknown.
-			samples = slices.DeleteFunc(slices.Clone(samples), func(x api.Sample) bool { return sample.Time(x.Time) <= window(alert).From })
+		given := valueAt(rec.samples[stream], alert.Time)
+		if unknown := (sample.Span{From: window(alert).From, To: sample.Time(alert.Time)}); stream.Step == 0 && rec.listed(stream).Covers(unknown) && a.whole.Kinds[stream.Kind].OnChange {
+			given = math.NaN() // A switch's record begins with its last change, even if that no longer holds.
 		}
-		given := valueAt(samples, alert.Time)
 		if isTested && (given == float64(*shown) || math.IsNaN(given) && math.IsNaN(float64(*shown))) {
 			return
 		}
