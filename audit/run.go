@@ -205,10 +205,24 @@ func (r *run) settle(ctx context.Context, quiet record.Time) error {
 	rec.End = record.Now()
 	var err error
 	rec.Lists, err = lists(ctx, r.cluster.HQ)
+	if err == nil {
+		err = cluster.Persist(ctx, func() error { return r.readCoverage(ctx) })
+	}
 	if err != nil || r.office == nil {
 		return err
 	}
 	return r.readFeatures(ctx)
+}
+
+func (r *run) readCoverage(ctx context.Context) error {
+	rules, err := r.hq.Rules(ctx)
+	for _, rule := range rules {
+		i := slices.IndexFunc(r.record.Rules, func(own record.Rule) bool { return own.ID == rule.ID })
+		if i >= 0 && rule.Coverage != nil && len(rule.Coverage.Farms) > 0 {
+			r.record.Rules[i].Unjudged = rule.Coverage.Farms[0].Unjudged
+		}
+	}
+	return err
 }
 
 // revisionsDue returns when no partial record can still be waiting out the pause that docs/snapshots.md puts before its next revision.

@@ -81,6 +81,19 @@ func (f farm) suffer(fault record.Fault, from, to int) {
 	f.Faults = append(f.Faults, fault)
 }
 
+// missSilence has a hold from before the silence is due until its end: in the rule's coverage, or as a gateway saw it.
+func (f farm) missSilence(isListed, hasWaited bool) {
+	f.erase("silent")
+	if isListed {
+		f.Rules[6].Unjudged = []api.Span{{After: api.Time(at(579)), Through: api.Time(at(silentTo))}}
+	}
+	for _, m := range f.Gateways[0].Messages {
+		if hasWaited && m.Time == at(560) {
+			m.Taken = at(590)
+		}
+	}
+}
+
 // sendToFrozenEdge has one of turbine 1's messages go to an edge that wakes at tick 450, and delays the limit's alert.
 func (f farm) sendToFrozenEdge(tick int, delay record.Time) {
 	f.Gateways[0].Messages[tick].Sends[0].Edge = edges(2)[0]
@@ -277,6 +290,9 @@ var plants = []plant{
 		f.erase("silent")
 		f.suffer(record.Fault{Type: record.Kill, Machines: edges(1, 2, 3, 4, 5)}, 520, 560)
 	}},
+	{"a silence ends while the farm holds gateways back", "", func(f farm) { f.missSilence(true, true) }},
+	{"a hold is listed, though no gateway waited", "8 missed-silence", func(f farm) { f.missSilence(true, false) }},
+	{"a gateway waited, and no hold is listed", "8 missed-silence", func(f farm) { f.missSilence(false, true) }},
 	{"a silence is dated early", "6 wrong-window, 8 invented-silence", func(f farm) { f.change("silent", func(a *record.Alert) { a.Time = api.Time(at(570)) }) }},
 	{"a silence is dated late", "6 wrong-window, 8 wrong-silence", func(f farm) { f.change("silent", func(a *record.Alert) { a.Time = api.Time(at(590)) }) }},
 	{"a silence counts from before its rule", "8 invented-silence", func(f farm) { f.Rules[6].Added = at(520) }},

@@ -1,6 +1,7 @@
 package check
 
 import (
+	"cmp"
 	"slices"
 
 	"github.com/windsnap/windsnap/audit/record"
@@ -62,7 +63,10 @@ func (j *judge) lastHeard(turbine int, t record.Time) *record.Message {
 func (j *judge) checkSilenceAlerted(rule record.Rule, f record.Fault, alerts []*alert) {
 	heard := j.lastHeard(f.Turbine, f.From)
 	due := j.pastBlackouts(j.lastArrival(f), rule.Silent) + rule.Silent + 2*record.Tick
-	if heard == nil || due >= f.To {
+	if heard == nil {
+		return
+	}
+	if due = max(due, j.heldUntil(rule, heard.Time+rule.Silent-record.Tick, due)); due >= f.To {
 		return
 	}
 	j.result.Predicted++
@@ -85,6 +89,45 @@ func (j *judge) checkSilenceAlerted(rule record.Rule, f record.Fault, alerts []*
 			j.blame(8, "repeated", a, "its silence also has alert %s", own[0].ID)
 		}
 	}
+}
+
+// heldUntil returns the end of a hold in which a silence may have fallen due, between two times, or zero.
+// The rule's coverage must list it, and it counts only as far as gateways were truly kept waiting.
+func (j *judge) heldUntil(rule record.Rule, earliest, latest record.Time) (until record.Time) {
+	for _, listed := range rule.Unjudged {
+		from, to := record.Time(listed.After), record.Time(listed.Through)
+		if from <= latest && to >= earliest {
+			until = max(until, min(to, j.keptWaitingUntil(max(from, earliest)))+2*record.Tick)
+		}
+	}
+	return until
+}
+
+// keptWaitingUntil follows, from some time on, the messages that had no answer for a second. Each has as long again to be retried, up to 10 s.
+// One that was sent while its own gateway was cut off shows nothing.
+func (j *judge) keptWaitingUntil(t record.Time) record.Time {
+	var waits [][2]record.Time
+	for _, g := range j.Gateways {
+		for _, m := range g.Messages {
+			if len(m.Sends) == 0 || m.Taken-m.FirstSent() < record.Second-record.Tick {
+				continue
+			}
+			sent := m.FirstSent()
+			isCutOff := func(f record.Fault) bool {
+				return f.Type == record.GatewayCut && f.Turbine == g.Turbine && f.From <= sent && sent <= f.To
+			}
+			if !slices.ContainsFunc(j.Faults, isCutOff) {
+				waits = append(waits, [2]record.Time{sent, m.Taken + min(m.Taken-sent, 10*record.Second)})
+			}
+		}
+	}
+	slices.SortFunc(waits, func(a, b [2]record.Time) int { return cmp.Compare(a[0], b[0]) })
+	for _, wait := range waits {
+		if wait[0] <= t {
+			t = max(t, wait[1])
+		}
+	}
+	return t
 }
 
 // pastBlackouts moves the start of a count past each time in it when no edge ran. Nothing can

@@ -112,6 +112,8 @@ type Rule struct {
 	Storm      bool
 	Polled     bool // It reads the Devices.
 	Records    bool // It takes a snapshot in place of each alert.
+	// Unjudged is what its coverage lists at End.
+	Unjudged []api.Span `json:",omitempty"`
 }
 
 // The protocols. Sparkplug's own choice is QoS 0, which has no acknowledgement.

@@ -54,7 +54,7 @@
 //   - A storm's alerts are all held against their snapshot's download, but only some 40 are downloaded one by one,
 //     besides those with derived streams.
 //   - An alert's time may differ from the expected one by 2 s on a wrong clock, and a silent alert's by 1 s on a
-//     gateway that was cut off.
+//     gateway that was cut off. A silence may wait out a hold that its coverage lists, while the farm was behind.
 //   - Faults that somebody else injects are taken to be within 2 s of their schedule, and the limits above grow by
 //     that.
 //   - On several machines, a record may be shown up to 50 ms before the time that HQ saved it, since the two clocks

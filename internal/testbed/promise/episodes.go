@@ -39,7 +39,7 @@ func (c *checker) checkStory() {
 			got.Kind = c.cat.Kinds[a.Kind].Name
 		}
 		here := due[place(got)]
-		i := slices.IndexFunc(here, func(d story.Alert) bool { return d.Is(got) })
+		i := slices.IndexFunc(here, func(d story.Alert) bool { return c.withHold(d).Is(got) })
 		switch {
 		case i < 0:
 			if !c.rec.Story.Open && !repeats[a.rule.Name] {
@@ -58,11 +58,18 @@ func (c *checker) checkStory() {
 		for _, a := range missed {
 			at, key := sample.At(c.rec.Origin)+a.At, api.Key{Turbine: a.Turbine, Sensor: a.Sensor}
 			key.Kind = slices.IndexFunc(c.cat.Kinds, func(k catalog.Kind) bool { return k.Name == a.Kind })
-			if !c.noCopy(c.ruleNamed(a.Rule), a.Farm, key, sample.Span{From: at - 1, To: at + a.Within}) {
+			if c.withHold(a) == a && !c.noCopy(c.ruleNamed(a.Rule), a.Farm, key, sample.Span{From: at - 1, To: at + a.Within}) {
 				c.broken(AlertsAreRight, fmt.Sprintf("the story's alert %+v", a), "was not raised")
 			}
 		}
 	}
+}
+
+// withHold gives an alert of the story the time for which it may be put off. checkEpisodes says whether it must then still come.
+func (c *checker) withHold(a story.Alert) story.Alert {
+	at := sample.At(c.rec.Origin) + a.At
+	a.Within = max(a.Within, c.heldUntil(c.ruleNamed(a.Rule), a.Farm, sample.Span{From: at - 1, To: at + a.Within})-at)
+	return a
 }
 
 func allows(outcome story.Outcome, state string) bool {
@@ -273,7 +280,7 @@ func (c *checker) noCopy(r *rule, farm int, key api.Key, span sample.Span) bool 
 
 // putOff returns the latest time that an alert may have. What was true before its rule came
 // into force is raised when it does. Silence is counted afresh after a blackout, since the
-// farm can't know that nothing was sent then.
+// farm can't know that nothing was sent then. It also waits out a hold.
 func (c *checker) putOff(p partition, e oracle.Alert) sample.Time {
 	if inForce := sample.At(p.rule.InForce); e.Time <= inForce {
 		return inForce + second
@@ -291,14 +298,21 @@ func (c *checker) putOff(p partition, e oracle.Alert) sample.Time {
 				latest = afresh + test.For
 			}
 		}
+		if _, late := c.leeway(c.on(p.rule, p.farm), p, e); math.IsNaN(e.Value) {
+			latest = max(latest, c.heldUntil(p.rule, p.farm, sample.Span{From: e.Time - inFlight, To: latest + late}))
+		}
 	}
 	return latest
 }
 
-// endsBeforeItCounts reports whether a silence that is counted afresh after a blackout may be too short, since its gateway is back by then.
+// endsBeforeItCounts reports whether a silence that is put off may be too short, since its gateway is back by then.
 func (c *checker) endsBeforeItCounts(r *oracle.Rule, p partition, e oracle.Alert) bool {
 	latest := c.putOff(p, e)
 	return latest > e.Time && slices.ContainsFunc(testedGroups(r, e.Key), func(g group) bool {
-		return slices.ContainsFunc(c.scripted(g, sim.Outage), func(outage sample.Span) bool { return outage.Has(e.Time) && outage.To < latest })
+		stops := c.scripted(g, sim.Outage)
+		if c.heldUntil(p.rule, p.farm, sample.Span{From: e.Time - inFlight, To: latest}) == latest {
+			stops = stops.Union(c.scripted(g, sim.Silence, sim.Reboot, sim.Gap))
+		}
+		return slices.ContainsFunc(stops, func(stop sample.Span) bool { return stop.Has(e.Time) && stop.To < latest })
 	})
 }

@@ -86,6 +86,41 @@ func testedGroups(r *oracle.Rule, key api.Key) (groups []group) {
 	return slices.Compact(groups)
 }
 
+// heldUntil returns until when a rule's silence that is due in some span may be put off, or zero. Its coverage must list
+// that hold, which counts only while the farm was behind its gateways, and for the 10 s that those then get to try again.
+func (c *checker) heldUntil(r *rule, farm int, due sample.Span) (until sample.Time) {
+	const retry = 10 * second
+	if r == nil || r.Coverage == nil || !slices.ContainsFunc(r.plan.Tests, func(t plan.Test) bool { return t.Check == plan.Silent }) {
+		return 0
+	}
+	for _, share := range r.Coverage.Farms {
+		for _, listed := range share.Unjudged {
+			held := sample.Span{From: max(sample.Time(listed.After), due.From), To: sample.Time(listed.Through)}
+			if share.Farm != farm || held.Empty() || held.From > due.To {
+				continue
+			}
+			for _, behind := range c.behind(farm, retry) {
+				if behind.Has(held.From + 1) {
+					until = max(until, min(held.To, behind.To)+plan.Tick)
+				}
+			}
+		}
+	}
+	return until
+}
+
+// behind returns when a farm had left samples unanswered for a second, and some time after each.
+func (c *checker) behind(farm int, after sample.Time) (spans sample.Spans) {
+	for _, log := range c.rec.Generators {
+		for _, line := range log { // They are a second apart, so one may show only the start of a wait.
+			if at, lag := sample.At(line.At), sample.Time(line.Lag*float64(second)); line.Farm == farm && lag > inFlight/2 {
+				spans.Put(sample.Span{From: at - lag, To: at + second + min(lag+second, after)})
+			}
+		}
+	}
+	return spans
+}
+
 // lagAt returns how far a farm was behind its gateways at some time, or zero if it kept up.
 // A silence counts from when an edge last read a sample. The oracle takes that for the sample's own time.
 func (c *checker) lagAt(farm int, t sample.Time) (worst sample.Time) {

@@ -39,8 +39,9 @@ func TestOnlyTheSilenceThatADeathBeganGoesByTheFarmsLag(t *testing.T) {
 		due, off, since sample.Time
 		value           float64
 		keepsUp, isLost bool
-		lastWaits       bool // Its last batch, of 50 ms, is answered a second after the rest.
-		goesOn          bool // Only the sensor stops, and its gateway's later batches are answered too.
+		lastWaits       bool        // Its last batch, of 50 ms, is answered a second after the rest.
+		goesOn          bool        // Only the sensor stops, and its gateway's later batches are answered too.
+		heldUntil       sample.Time // Its rule lists a hold from when it is due.
 		isRight         bool
 	}{
 		{name: "as late as its answer", rule: silence, due: 10 * second, off: 2 * second, value: 10, isRight: true},
@@ -57,6 +58,9 @@ func TestOnlyTheSilenceThatADeathBeganGoesByTheFarmsLag(t *testing.T) {
 		{name: "counted from a timely arrival", rule: silence, due: 10 * second, off: 100 * milli, since: 50 * milli, value: 10, keepsUp: true},
 		{name: "late on a farm that kept up", rule: silence, due: 10 * second, off: 100 * milli, value: 10, keepsUp: true},
 		{name: "later than its answer", rule: silence, due: 10 * second, off: 3 * second, value: 10},
+		{name: "at the end of a hold", rule: silence, due: 5 * second, off: 2 * second, heldUntil: 7 * second, value: 10, isRight: true},
+		{name: "later than its hold", rule: silence, due: 5 * second, off: 2500 * milli, heldUntil: 7 * second, value: 10},
+		{name: "held for longer than the farm was behind", rule: silence, due: 5 * second, off: 15 * second, heldUntil: 20 * second, value: 10},
 		{name: "early with nothing lost", rule: silence, due: 10 * second, off: -100 * milli, value: 10},
 		{name: "earlier than what was lost", rule: silence, due: 10 * second, off: -2 * second, value: 10, isLost: true},
 		{name: "an earlier silence, late", rule: silence, due: -20 * second, off: 100 * milli, value: 10},
@@ -96,6 +100,7 @@ func TestOnlyTheSilenceThatADeathBeganGoesByTheFarmsLag(t *testing.T) {
 		c := must.Get(newChecker(rec))
 		r, g := ruleOf(t, c, try.rule)
 		r.InForce = start
+		r.Coverage = &api.Coverage{Farms: []api.FarmCoverage{{Farm: 1, Unjudged: []api.Span{{After: api.Time(death + try.due), Through: api.Time(death + try.heldUntil)}}}}}
 		due := oracle.Alert{Key: g.stream(0).Key, Severity: r.plan.Tests[try.test].Severity, Time: death + try.due, Value: 71}
 		if try.test == 0 {
 			due.Value = math.NaN()

@@ -234,6 +234,22 @@ func (r *Run) addRules(ctx context.Context, reference bool) error {
 	return err
 }
 
+// readCoverage keeps each rule's as it finally is. Without it, no silence is excused for having been put off.
+func (r *Run) readCoverage(ctx context.Context) {
+	rules, err := r.HQ.Rules(ctx)
+	if err != nil {
+		r.say("The rules' coverage can't be had: %v", err)
+	}
+	r.note(func(rec *record.Run) {
+		rec.Rules = slices.Clone(rec.Rules)
+		for _, rule := range rules {
+			if i := slices.IndexFunc(rec.Rules, func(own record.Rule) bool { return own.ID == rule.ID }); i >= 0 {
+				rec.Rules[i].Coverage = rule.Coverage
+			}
+		}
+	})
+}
+
 // note changes or reads the record during Play.
 func (r *Run) note(do func(*record.Run)) {
 	r.mu.Lock()
@@ -292,7 +308,11 @@ func (r *Run) play(ctx context.Context) error {
 	})
 	group.Go(func() error {
 		defer done()
-		return r.awaitEnd(ctx)
+		if err := r.awaitEnd(ctx); err != nil {
+			return err
+		}
+		r.readCoverage(ctx)
+		return nil
 	})
 	err := group.Wait()
 	r.Record.Ended = time.Now()
