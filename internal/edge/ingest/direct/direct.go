@@ -43,7 +43,7 @@ type Message struct {
 	Pace sample.Time
 	// IsPart says that more readings of its span are to come. The next message then begins where this one does.
 	IsPart bool
-	// Confirms says that each report-on-change value which has no reading still holds.
+	// Confirms says that each report-on-change value which has no reading still holds. Otherwise its periodic readings are no signs of life.
 	Confirms bool
 	// Lacks, unless empty, says why some of the span's readings are missing.
 	Lacks Cause

@@ -116,7 +116,7 @@ func (r *reader) loseUnkept() {
 		return
 	}
 	last, isLost := r.held[len(r.held)-1], make([]bool, len(r.Sensors))
-	end := &received{Message: Message{Span: sample.Span{From: last.Span.To, To: last.Span.To + outlivedBy}}, read: last.read, at: last.at, connected: last.connected, fitting: last.fitting}
+	end := &received{Message: Message{Span: sample.Span{From: last.completes(), To: last.Span.To + outlivedBy}}, read: last.read, at: last.at, connected: last.connected, fitting: last.fitting}
 	for _, m := range r.held {
 		for _, reading := range m.Readings {
 			if !m.kept && m.connected == last.connected && r.Sensors[reading.Sensor].OnChange && !isLost[reading.Sensor] {

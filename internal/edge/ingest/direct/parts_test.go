@@ -6,6 +6,7 @@ import (
 	"testing/synctest"
 	"time"
 
+	"github.com/windsnap/windsnap/internal/base/chans"
 	"github.com/windsnap/windsnap/internal/catalog"
 	"github.com/windsnap/windsnap/internal/edge/ingest/field"
 	"github.com/windsnap/windsnap/internal/edge/log"
@@ -61,4 +62,66 @@ func TestASpanIsKeptOnlyWithAllItsParts(t *testing.T) {
 			t.Errorf("in the end it has %+v", s)
 		}
 	})
+}
+
+// The server empties the queue of a periodic sensor first. The door's has its closing.
+func TestAPartOfABacklogShowsNothingOfAnotherSensor(t *testing.T) {
+	for _, isCutShort := range []bool{false, true} {
+		for _, isTakeover := range []bool{false, true} {
+			synctest.Test(t, func(t *testing.T) { playBacklogInParts(t, isCutShort, isTakeover) })
+		}
+	}
+}
+
+func playBacklogInParts(t *testing.T, isCutShort, isTakeover bool) {
+	const load, door = 0, 1
+	f, began := newBusyFarm(t, "load,,1,10,no,i=1{n}"), sample.Now()
+	lost, back := began+10*sample.Second, began+30*sample.Second
+	owner, _ := f.newReaders("a", nil)
+	loads := func(span sample.Span) (m Message) {
+		for at := span.From + step; at <= span.To; at += step {
+			m.Readings = append(m.Readings, Reading{Sensor: load, Time: at})
+		}
+		m.Span, m.Pace = span, 2*step
+		return m
+	}
+	serve := func(ctx context.Context, line Line, from, until sample.Time, first ...Reading) {
+		for at := from; at < until && chans.Sleep(ctx, time.Duration(at+step-sample.Now())); at += step {
+			m := loads(sample.Span{From: at, To: at + step})
+			m.Readings, m.Confirms, first = append(m.Readings, first...), true, nil
+			line.Deliver(m)
+		}
+	}
+	owner.Protocols[catalog.OPCUA] = func(ctx context.Context, _ *Device, line Line) error {
+		if now := sample.Now(); now > back {
+			serve(ctx, line, now-now%step, sample.Forever, Reading{Sensor: door, Time: now, Value: 1, Initial: true})
+			return ctx.Err()
+		}
+		serve(ctx, line, began+2*step, lost, Reading{Sensor: door, Time: began, Value: 1, Initial: true})
+		for sample.Now() < back {
+			if time.Sleep(time.Duration(step)); !isTakeover {
+				line.Receiving()
+			}
+		}
+		part := loads(sample.Span{From: lost, To: back})
+		part.IsPart = true
+		line.Deliver(part)
+		if time.Sleep(time.Duration(5 * step)); isCutShort {
+			return ServerRestarted
+		}
+		closes := Reading{Sensor: door, Time: lost + 2*sample.Second}
+		line.Deliver(Message{Span: part.Span, Pace: 2 * step, Confirms: true, Readings: []Reading{closes}})
+		serve(ctx, line, back, sample.Forever)
+		return ctx.Err()
+	}
+	f.run(owner)
+	time.Sleep(time.Duration(back + 4*step - began))
+	during := f.Value(door, lost+10*sample.Second)
+	time.Sleep(15 * time.Second)
+	if after, want := f.Value(door, lost+10*sample.Second), map[bool]string{false: "0", true: "?"}[isCutShort]; during != "?" || after != want {
+		t.Errorf("cut short: %v, a takeover: %v. The door is %s during the backlog, and then %s", isCutShort, isTakeover, during, after)
+	}
+	if got := f.Value(door, sample.Now()-sample.Second); len(got) != 1 || got == "?" {
+		t.Errorf("in the end it is %s", got)
+	}
 }

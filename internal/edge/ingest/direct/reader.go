@@ -46,16 +46,17 @@ type reader struct {
 	// isPast says that it holds only an earlier process's messages, and has no connection.
 	isPast bool
 
-	held     []*held
-	latest   []latest    // Among the messages that are no longer held.
-	heard    sample.Time // When the last message came.
-	ended    sample.Time // When the last connection to have ended was last heard.
-	liveFrom sample.Time // When messages last began to come, or went on after a pause that was not this edge's doing.
-	resumed  sample.Time // The same, after any pause.
-	away     sample.Span // The last time of over slack in which none was read.
-	wrote    sample.Time // When a write was last handed to the farm.
-	filled   sample.Time // When it last wrote whole messages that no edge had kept in time.
-	placedAt sample.Time // When this edge was last seen to be the owner or the standby.
+	held      []*held
+	latest    []latest    // Among the messages that are no longer held.
+	heard     sample.Time // When the last message came.
+	completed sample.Time // When the last came that was no part.
+	ended     sample.Time // When the last connection to have ended was last heard.
+	liveFrom  sample.Time // When messages last began to come, or went on after a pause that was not this edge's doing.
+	resumed   sample.Time // The same, after any pause.
+	away      sample.Span // The last time of over slack in which none was read.
+	wrote     sample.Time // When a write was last handed to the farm.
+	filled    sample.Time // When it last wrote whole messages that no edge had kept in time.
+	placedAt  sample.Time // When this edge was last seen to be the owner or the standby.
 	// tookOver is the time of the last takeover's newest message, and lag is that one's. epoch is the farm's view then.
 	tookOver, lag sample.Time
 	epoch         uint64
@@ -87,6 +88,7 @@ type reader struct {
 	// whole says that the farm has been given all that is held of those, so that the next message can just be added.
 	writing, whole bool
 	parts          *parts // Of the span that is coming, or nil.
+	awaitsWhole    bool   // The last takeover was at a part, and has vouched for nothing.
 	takeovers      int    // Those that have begun, and whose writes have yet to end.
 	// These are as in a Status. Only run changes vouched and unread.
 	read, kept                           sample.Spans
@@ -136,7 +138,7 @@ func (r *reader) status() Status {
 	defer r.mu.Unlock()
 	s.Writing, s.Vouched, s.Unsettled, s.Digest = r.writing && s.Live, r.vouched, r.unsettled, r.digest
 	s.Read, s.Kept, s.Unread, s.Through = slices.Clone(r.read), slices.Clone(r.kept), []byte(r.unread), r.through
-	s.Vouching = r.hasChanges && r.share != "" && (!r.whole || r.takeovers > 0)
+	s.Vouching = r.hasChanges && r.share != "" && (!r.whole || r.awaitsWhole || r.takeovers > 0)
 	s.Behind = s.Behind || s.Live && r.isAtGate.Load()
 	s.Secured, s.UnreadBefore = r.secured, r.earlier.unreadBefore(r.unread)
 	return s
@@ -214,7 +216,9 @@ func (r *reader) take(ctx context.Context, m *held) {
 	}
 	wasLive := m.read-r.heard <= patience(m.Pace) || m.isUnbroken
 	isFresh := sample.Now()-m.at <= patience(m.Pace) || m.isUnbroken && r.all.load.grace(m.at) > 0
-	r.held, r.heard = append(r.held, m), m.at
+	if r.held, r.heard = append(r.held, m), m.at; !m.IsPart {
+		r.completed = m.at
+	}
 	if !wasLive {
 		r.liveFrom = m.at
 	}
@@ -265,7 +269,7 @@ func (r *reader) mustVouch(m *held, v *rivals) bool {
 	hasDrifted := max(m.lag-r.lag, r.lag-m.lag) > mostDrift && m.lag <= lastvalue.MostLag
 	// One that is out of touch takes over again with the next view.
 	mustRelook := r.relook.isDue(m.read) && r.all.Inputs.Sink.Healthy()
-	return r.hasChanges && (isOutdone || hasDrifted || mustRelook || r.tookOver <= ofAge && ofAge < m.at)
+	return r.hasChanges && !m.IsPart && (r.awaitsWhole || isOutdone || hasDrifted || mustRelook || r.tookOver <= ofAge && ofAge < m.at)
 }
 
 // end is for a connection that was last heard at some time.
@@ -278,7 +282,8 @@ func (r *reader) end(ctx context.Context, heard sample.Time) {
 	}
 	r.mu.Unlock()
 	if r.hasVouched {
-		r.doubt(ctx, r.vouched, r.unread, heard, max(heard, r.wrote)) // The last message's changes came to the farm after they were heard.
+		// The last message's changes came to the farm after they were heard.
+		r.doubt(ctx, r.vouched, r.unread, slices.Compact([]sample.Time{min(r.completed, heard), heard, max(heard, r.wrote)})...)
 	}
 	if r.hasVouched, r.standsIn, r.ended = false, false, heard; r.outdatedAt != 0 {
 		r.hangUp()

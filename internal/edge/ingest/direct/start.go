@@ -10,7 +10,7 @@ import (
 // vouchFromStart reports a message's first values, if its connection goes on and no other had read them.
 // The report of one that is overtaken would dispute the later change.
 func (b *batch) vouchFromStart(m *held, compared []comparison) {
-	if m.isReported || m.at != m.connected || m.connected <= b.ended || b.isDropped {
+	if m.isReported || m.IsPart || m.at != m.connected || m.connected <= b.ended || b.isDropped {
 		return
 	}
 	m.isReported = true

@@ -36,6 +36,8 @@ type batch struct {
 	opensView bool
 	// came, unless zero, is when this edge got the readings of its next write.
 	came sample.Time
+	// confirms is that of the message which its next write is of.
+	confirms bool
 	// bornLag is the lag for its next birth.
 	bornLag sample.Time
 	// sinceTurn counts the readings since its last turn at the gate, and one more for each write.
@@ -47,7 +49,7 @@ type batch struct {
 
 // newBatch takes the newest message that it will have.
 func (r *reader) newBatch(ctx context.Context, m *held) *batch {
-	b := &batch{reader: r, ctx: ctx, place: r.place, came: m.read, session: r.sessionIn(m.epoch), catalog: r.version.Load()}
+	b := &batch{reader: r, ctx: ctx, place: r.place, came: m.read, confirms: m.Confirms, session: r.sessionIn(m.epoch), catalog: r.version.Load()}
 	b.checkClock(m)
 	return b
 }
@@ -93,6 +95,9 @@ func (b *batch) hasRoom() bool {
 func (b *batch) flush() {
 	if b.part != nil && b.Protocol == catalog.Modbus {
 		b.part.MarkPolled()
+	}
+	if b.part != nil && !b.confirms {
+		b.part.MarkNoSign()
 	}
 	if b.write != nil {
 		b.sinceTurn += 1 + b.write.Len()
@@ -237,9 +242,9 @@ func (b *batch) addUnvouched(messages []*held, compared []comparison) {
 func (b *batch) addPeriodic(messages []*held, compared []comparison) {
 	done := make([]int, len(compared)) // Of each sensor's lacking readings.
 	for at, m := range messages {
-		if m.read != b.came {
+		if m.read != b.came || m.Confirms != b.confirms {
 			b.flush()
-			b.came = m.read
+			b.came, b.confirms = m.read, m.Confirms
 		}
 		b.session = b.sessionIn(m.epoch)
 		b.vouchFromStart(m, compared)
@@ -255,7 +260,7 @@ func (b *batch) addPeriodic(messages []*held, compared []comparison) {
 // takeOver writes what the farm lacks of its share of all that is held, and has the connection vouch for those values from its last message on.
 func (r *reader) takeOver(ctx context.Context, v *rivals) {
 	r.mu.Lock()
-	r.whole, r.takeovers = true, r.takeovers+1
+	r.whole, r.takeovers, r.awaitsWhole = true, r.takeovers+1, r.held[len(r.held)-1].IsPart
 	r.mu.Unlock()
 	from := r.fillBacklog(ctx)
 	if r.writing { // A standby's share is a few sensors.
@@ -263,11 +268,24 @@ func (r *reader) takeOver(ctx context.Context, v *rivals) {
 	}
 	messages, last := r.held[from:], r.held[len(r.held)-1]
 	b, compared := r.newBatch(ctx, last), r.compare(ctx, from, len(r.held), r.share.Has, true)
-	b.opensView, r.epoch, r.tookOver, r.lag = last.epoch != r.epoch, last.epoch, last.at, last.lag
-	last.isReported, b.isTakeover = true, true
+	b.isTakeover = true
 	for _, m := range messages {
 		r.checkFirstValues(ctx, m, compared)
 	}
+	if last.IsPart { // Some sensors' changes may have yet to come.
+		b.addUnvouched(messages, compared)
+	} else {
+		b.vouchForShare(last, compared, v)
+	}
+	b.addPeriodic(messages, compared)
+	r.await(messages, r.share, b)
+}
+
+// vouchForShare is the part of a takeover for the report-on-change values.
+func (b *batch) vouchForShare(last *held, compared []comparison, v *rivals) {
+	r := b.reader
+	b.opensView, r.epoch, r.tookOver, r.lag = last.epoch != r.epoch, last.epoch, last.at, last.lag
+	last.isReported = true
 	for i, c := range compared { // Changes go first, since signs of life move their frontier on.
 		if r.Sensors[i].OnChange && r.share.Has(i) && !b.addChanges(i, &c, last) {
 			r.mu.Lock()
@@ -282,8 +300,6 @@ func (r *reader) takeOver(ctx context.Context, v *rivals) {
 	if r.hasChanges && b.hasRoom() {
 		b.write.Unbroken(b.part, r.unbroken(v))
 	}
-	b.addPeriodic(messages, compared)
-	r.await(messages, r.share, b)
 }
 
 // fillBacklog returns the first of the held messages that a takeover must compare. A writer first fills all but their last slice.

@@ -78,6 +78,9 @@ func (w *Write) vouch(p *Part, s catalog.Sensor, born, lag sample.Time, leg seri
 	p.add(s, series.NoticeOf(n))
 }
 
+// MarkNoSign says that the part's samples show nothing of whether a report-on-change value still holds.
+func (p *Part) MarkNoSign() { p.isNoSign = true }
+
 // MarkPolled says that the times of the part's samples so far are those at which this edge asked for them.
 func (p *Part) MarkPolled() {
 	p.times = sample.Span{}

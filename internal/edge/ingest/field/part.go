@@ -52,6 +52,8 @@ type Part struct {
 	clocks []records.Clock // The turbine's, if there are former catalogues.
 	// reachesBack says that some readings may be of the time of one.
 	reachesBack bool
+	// isNoSign says that its periodic samples are no signs of life.
+	isNoSign bool
 }
 
 // reset empties the part, and keeps its buffers.
@@ -135,6 +137,9 @@ func (p *Part) sensorsOf(isWanted func(sample.KindID) bool) iter.Seq2[records.Se
 // It also returns the spans in which the readings have no long pause.
 func (p *Part) entries(kinds []sample.KindID, flags log.Flags, arrived sample.Time) (_ []log.Entry, unbroken sample.Spans) {
 	spans, unbroken := p.clusters(kinds)
+	if p.isNoSign {
+		unbroken = nil
+	}
 	if flags&log.Changes != 0 && len(spans) > 1 && p.goesBack(kinds) {
 		spans = sample.Spans{spans[0].Hull(spans[len(spans)-1])}
 	}

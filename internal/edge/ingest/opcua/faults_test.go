@@ -258,3 +258,30 @@ func TestANodeThatIsDeletedIsReadOnceItIsBack(t *testing.T) {
 		}
 	})
 }
+
+// keeper is a line that keeps its messages.
+type keeper struct {
+	transcript
+	messages []direct.Message
+}
+
+func (k *keeper) Deliver(m direct.Message) { k.messages = append(k.messages, m) }
+
+// One sensor's change would have the farm go on with the old values of the rest of its kind.
+func TestTheChangesOfABacklogWaitForItsLastPart(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		sub, _ := subscribed(10)
+		line := new(keeper)
+		sub.line = line
+		for i := range uint32(3) {
+			answer := notified(1+i, 1+float64(i), good(float64(i), 0.1*float64(i)))
+			answer.More = i < 2
+			must.Do(sub.take(t.Context(), answer))
+			time.Sleep(gatheredFor)
+		}
+		part, whole := line.messages[0], line.messages[1]
+		if !part.IsPart || len(part.Readings) > 0 || part.Logged != nil || len(whole.Readings) != 3 || sub.unacknowledged[0].isDue != whole.Logged {
+			t.Errorf("it gives %+v", line.messages)
+		}
+	})
+}

@@ -270,8 +270,25 @@ func (sub *subscription) deliver(isWhole bool) {
 		sub.message.Span.From = m.Span.To
 	} else {
 		sub.message.Lacks = m.Lacks
+		sub.keepChanges(&m)
 	}
 	sub.line.Deliver(m)
+}
+
+// keepChanges moves a part's changes to the next message, unless they are too many. One would show its kind's other sensors to be alive, and unchanged.
+// The server is then not told of the part either.
+func (sub *subscription) keepChanges(part *direct.Message) {
+	next, isChange := &sub.message, func(r direct.Reading) bool { return sub.items[r.Sensor].OnChange }
+	for _, r := range part.Readings {
+		if isChange(r) {
+			next.Readings = append(next.Readings, r)
+		}
+	}
+	if n := len(next.Readings); n == 0 || n >= perMessage/2 {
+		next.Readings = next.Readings[:0]
+		return
+	}
+	part.Readings, part.Logged, next.Logged = slices.DeleteFunc(part.Readings, isChange), nil, part.Logged
 }
 
 // add takes the notification that is due.
