@@ -119,10 +119,11 @@ func (r *reader) unattended(v *rivals, now sample.Time) (from, to int) {
 		if v.haveWriter() { // A server that seldom publishes gives the writer the same samples that much later.
 			age -= max(0, min(m.Pace, leastHold)-copyAfter)
 		}
-		if age < copyWith || age < copyAfter && to == 0 || v.willKeep(m) && !m.written {
+		isDue := age >= copyAfter || age >= copyWith && to > 0
+		if !isDue && !v.havePassed(m) || v.willKeep(m) && !m.written {
 			break
 		}
-		if r.owes(m) || !m.offered && !m.kept && !v.haveKept(m) && !v.haveInHand(m) {
+		if isDue && r.owes(m) || !m.offered && !m.kept && !v.haveKept(m) && !v.haveInHand(m) && (isDue || v.haveMissed(m)) {
 			if to == 0 {
 				from = i
 			}

@@ -229,3 +229,19 @@ func TestABacklogInOneMessageMakesUpForAConnectionThatEndedAtItsStart(t *testing
 		f.checkWhole("b")
 	})
 }
+
+// A source stage waits half a second for a gap to be filled. What comes later has that time judged again, and that work has more polls missed.
+func TestAPollThatOnlyTheStandbyMadeComesWhileTheFarmWaitsForIt(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		f := newFarm(t, false)
+		for range 6 {
+			f.edges["a"].missesAt.Store(int64(sample.Now() + step))
+			missed := sample.Now() + step - (sample.Now()+step)%step
+			time.Sleep(time.Duration(missed + 5*step - sample.Now()))
+			if got := f.Read(1, ticks, sample.Span{From: missed - step, To: missed + 2*step}); len(got.Holes) > 0 {
+				t.Errorf("half a second after it, the farm lacks %+v", got.Holes)
+			}
+			time.Sleep(time.Duration(10 * step))
+		}
+	})
+}

@@ -197,6 +197,16 @@ func (v *rivals) haveInHand(m *held) bool {
 	return slices.ContainsFunc(v.atWork, func(s Status) bool { return s.Read.Covers(m.reach()) && m.needsNoMore(&s) })
 }
 
+// havePassed reports whether a writer has got beyond a message's time.
+func (v *rivals) havePassed(m *held) bool {
+	return slices.ContainsFunc(v.fresh, func(s Status) bool { return s.Writing && s.Through >= m.reach().To })
+}
+
+// haveMissed is for a message that they have passed. The farm waits only a moment for what they lack, and must judge that time again if it comes later.
+func (v *rivals) haveMissed(m *held) bool {
+	return !slices.ContainsFunc(v.fresh, func(s Status) bool { return s.Writing && s.Read.Covers(m.reach()) })
+}
+
 // willKeep reports whether one that is behind has yet to keep a message's end, and is not known to have missed that.
 // The message stays held, so anything that only it has is written afterwards.
 func (v *rivals) willKeep(m *held) bool {
