@@ -279,7 +279,7 @@ func (g *gateway) welcome(cat *catalog.Catalog) error {
 	if g.kinds != "" {
 		spokeFor = g.kinds.Minus(g.others())
 	}
-	share := g.source.shareOf(cat, g.Farm)
+	share := g.source.shareOf(cat, g.Farm, g.fields.all())
 	g.share.Store(share)
 	g.takeOver(spokeFor.And(share.foreign))
 	g.listed = sample.KindsOf(ids...)

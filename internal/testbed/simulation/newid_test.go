@@ -127,6 +127,23 @@ func TestANewIDChangesNoAlert(t *testing.T) {
 	}
 }
 
+// The switch has gone to one of a batch gateway's components, which has no samples of it, and dials again after the new id.
+func TestABatchGatewayDoesNotSpeakForAFieldSwitchUnderItsNewID(t *testing.T) {
+	s := small(rule{"gated", "read nacelle temp | only while " + switchName + " above 0 | alert if above 70 | snapshot everything",
+		sim.Event{Type: sim.Step, Kind: "nacelle temp", Value: 85, For: 2 * second}})
+	s.turbines, s.taps = 1, []tap{{-minute, 1}}
+	s.gateways = []habit{{protocol: batch, components: components}, {protocol: line, components: []string{tapComponent}, steady: true}}
+	s.befall(1, sim.Outage, 20*second, 2*second, 0)
+	s.trip(s.rules[0], 1, 1, 40*second)
+	change := func(cat *catalog.Catalog) {
+		giveNewID(switchName)(cat)
+		kindOf(cat, 1, switchName).Component = "grid"
+	}
+	if told := alertsWithImports(t, s, change, 10*second); len(told) != 1 {
+		t.Errorf("the alerts are %v", told)
+	}
+}
+
 // Turbine 2 has the second model for a moment, and gets it again between two alerts whose records overlap.
 func TestAnIDThatComesBackHasThePastThatAnEarlierRecordAskedFor(t *testing.T) {
 	both := rule{"both", "read nacelle temp | alert if above 70 | snapshot tap position, power", rawLimit.anomaly}
