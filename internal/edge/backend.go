@@ -124,7 +124,7 @@ func (b backend) Alert(ctx context.Context, id records.AlertID) (model.Alert, er
 	defer b.replica.mu.RUnlock()
 	committed, p := b.replica.State.Alerts[id], b.replica.pending[id]
 	if committed != nil && !committed.Trial || p != nil {
-		return shown(committed, p), nil
+		return b.replica.visible(shown(committed, p)), nil
 	}
 	return model.Alert{}, fmt.Errorf("%w: this farm has no alert %v; headquarters keeps the older ones", model.ErrNotFound, id)
 }
@@ -135,14 +135,18 @@ func (b backend) Alerts(ctx context.Context, q model.Query) ([]model.Alert, erro
 	}
 	b.replica.mu.RLock()
 	committed := make([]*state.Alert, 0, len(b.replica.State.Alerts))
+	var pending []model.Alert
 	for id, alert := range b.replica.State.Alerts {
-		if !alert.Trial && b.replica.pending[id] == nil {
+		switch {
+		case alert.Trial || b.replica.pending[id] != nil:
+		case b.replica.unsynced.byID[id] != nil:
+			pending = append(pending, b.replica.visible(shown(alert, nil)))
+		default:
 			committed = append(committed, alert)
 		}
 	}
-	var pending []model.Alert
 	for id, p := range b.replica.pending {
-		pending = append(pending, shown(b.replica.State.Alerts[id], p))
+		pending = append(pending, b.replica.visible(shown(b.replica.State.Alerts[id], p)))
 	}
 	b.replica.mu.RUnlock()
 	return q.Select(func(yield func(model.Alert) bool) {

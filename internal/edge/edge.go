@@ -182,13 +182,14 @@ func start(opts Options, own *farmSettings) (*Edge, error) {
 	e.replica = newReplica(set.Farm, e.log, e.changed)
 	e.ledger, err = ledger.Open(ledger.Config{
 		Name: e.name, Peers: set.Peers, Join: set.Join, Dir: fs.PathJoin(set.Data, datadir.Ledger),
-		FS: fs, Net: opts.Net, Machine: e.replica, Burst: 5 * time.Second, Log: opts.Log,
+		FS: fs, Net: opts.Net, Machine: e.replica, Synced: e.replica.noteSynced, Burst: 5 * time.Second, Log: opts.Log,
 	})
 	if err != nil {
 		stop()
 		return nil, errors.Join(fmt.Errorf("open the ledger: %w", err), e.log.Close())
 	}
 	e.mesh.Gauges = mesh.Gauges{Sync: e.ledger.SyncTime, ProcessorTime: opts.Used}
+	e.replica.syncWith(e.ledger.SyncCommit)
 	e.replica.showOld()
 	e.replica.noteStart(e.started)
 	e.loadEarlyAccounts()
@@ -204,7 +205,7 @@ func start(opts Options, own *farmSettings) (*Edge, error) {
 	for _, run := range []func(context.Context){
 		e.log.Run, e.keeper.Run, e.sources.Run, e.notices.run, e.uplink.Run, e.trends.Run, e.keepReceipt,
 		e.runLooks, e.runProofs, e.runAccounts, e.saveEarlyAccounts, e.shareEarlyAccounts, e.showEarlyAccounts,
-		e.runDiary, e.runControl, e.runTakingBack, e.runCuts, e.runHeadroom, e.followFaults, e.watchHolds, e.listHolds,
+		e.runDiary, e.runControl, e.runTakingBack, e.runCuts, e.runHeadroom, e.followFaults, e.replica.runReleases, e.watchHolds, e.listHolds,
 	} {
 		e.work.Go(func() { run(ctx) })
 	}

@@ -56,7 +56,7 @@ func TestTheFileOfNoticesKeepsWhatIsPending(t *testing.T) {
 		r.showPending(someNotices(i, i+1))
 		saves(i + 1)
 	}
-	r.announce(state.AlertChange{After: &state.Alert{Alert: someNotices(0, 1)[0].Alert}})
+	r.announce(1, state.AlertChange{After: &state.Alert{Alert: someNotices(0, 1)[0].Alert}})
 	saves(2)
 	r.showPending(someNotices(3, 4))
 	saves(3)
@@ -67,7 +67,7 @@ func TestANoticeThatIsWrittenAheadOutlastsAReplacement(t *testing.T) {
 	defer file.close()
 	r.showPending(someNotices(0, 1))
 	must.Do(file.save(r, noMore))
-	r.announce(state.AlertChange{After: &state.Alert{Alert: someNotices(0, 1)[0].Alert}})
+	r.announce(1, state.AlertChange{After: &state.Alert{Alert: someNotices(0, 1)[0].Alert}})
 	publish, ahead := must.Get(file.write(r, noMore)), someNotices(1, 2)
 	file.writeAhead(ahead)
 	before := must.Get(readNotices(file.disk, file.path))

@@ -71,7 +71,7 @@ func (r *replica) showPending(list []state.Notice) {
 			next.notice.Course = notice.Course
 		}
 		r.pending[id] = next
-		r.feed.Publish(before, shown(committed, next))
+		r.publish(before, shown(committed, next))
 		r.notePending(id)
 	}
 }

@@ -5,6 +5,7 @@ import (
 	"cmp"
 	"context"
 	"fmt"
+	"math"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -72,6 +73,7 @@ type replica struct {
 	stored
 	pending     map[records.AlertID]*pending
 	pendingNews state.News
+	unsynced    unsynced
 	// ownSigns is those that this edge had pending before the ledger took them.
 	ownSigns state.Signs
 	// old is set while the ledger has had only entries of earlier releases. stored then just shows it.
@@ -82,6 +84,7 @@ func newReplica(farmID int, samples *log.Log, changed func(state.Changes)) *repl
 	return &replica{
 		feed: model.NewFeed(), log: samples, changed: changed, pendingChanged: make(chan struct{}, 1),
 		stored: stored{State: state.New(farmID)}, pending: map[records.AlertID]*pending{}, pendingNews: state.NewNews(),
+		unsynced: unsynced{moved: make(chan struct{}, 1)},
 	}
 }
 
@@ -141,16 +144,20 @@ func (r *replica) Apply(index uint64, data []byte) {
 	r.config.Store(r.State.Config)
 	for _, change := range changes.Alerts {
 		if !change.Unseen {
-			r.announce(change)
+			r.announce(index, change)
 		}
 	}
+	hurry, isHeld := r.unsynced.hurry, len(changes.Alerts) > 0 && len(r.unsynced.order) > 0
 	r.mu.Unlock()
+	if isHeld {
+		hurry()
+	}
 	changes.Cuts = changes.Cuts || len(e.Shelves) > 0 // The uplink sends those on.
 	r.changed(changes)
 }
 
 // announce publishes a change of the ledger's, and drops the notice that it has caught up with.
-func (r *replica) announce(change state.AlertChange) {
+func (r *replica) announce(index uint64, change state.AlertChange) {
 	var p *pending
 	if len(r.pending) > 0 { // An id is a hash.
 		p = r.pending[change.After.ID()]
@@ -165,9 +172,14 @@ func (r *replica) announce(change state.AlertChange) {
 	if p != nil {
 		r.notePending(change.After.ID())
 	}
-	if r.current.Load() || p != nil { // Its notice has been published, and must not be the last word.
-		r.feed.Publish(before, shown(change.After, p))
+	if !r.current.Load() && p == nil { // A notice has been published, and must not be the last word.
+		return
 	}
+	isConfirmed := change.Before != nil && change.Before.Stands() == records.Provisional && change.After.Stands() == records.Confirmed
+	if (change.Before == nil || isConfirmed) && change.After.ByHand == nil && (p == nil || p.notice.Committed == nil) {
+		r.holdBack(change.After.ID(), index, before, change.Before == nil)
+	}
+	r.publish(before, shown(change.After, p))
 }
 
 // Snapshot implements ledger.Machine.
@@ -207,11 +219,12 @@ func (r *replica) replace(next stored, old *upgrade.Ledger) {
 	r.mu.Lock()
 	if len(r.State.Order) == 0 || next.State.LastSnapshot < r.State.LastSnapshot {
 		r.current.Store(false) // It starts again from nothing, or from further back.
+		r.release(math.MaxUint64)
 	}
 	r.ownSigns = r.ownSignsIn(next.State)
 	for _, id := range next.State.Order {
 		if after := next.State.Alerts[id]; !after.Trial {
-			r.announce(state.AlertChange{Before: r.State.Alerts[id], After: after})
+			r.announce(next.State.Index, state.AlertChange{Before: r.State.Alerts[id], After: after})
 		}
 	}
 	r.stored, r.old = next, old

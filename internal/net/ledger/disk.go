@@ -118,6 +118,17 @@ func (g *Group) syncCommit() {
 	}
 }
 
+// SyncCommit has that done now, and not at the next tick, if the disk is quick.
+func (g *Group) SyncCommit() {
+	const quick = 25 * time.Millisecond
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	if g.hard.GetCommit() > g.disk.commit && min(g.disk.took[0], g.disk.took[1]) < quick {
+		g.disk.sync = true
+		g.disk.wake.ring()
+	}
+}
+
 func (g *Group) runDisk() {
 	file := logFile{fs: g.cfg.FS, path: g.cfg.FS.PathJoin(g.cfg.Dir, logName), version: g.cfg.protocol()}
 	defer file.close()
@@ -127,6 +138,8 @@ func (g *Group) runDisk() {
 		g.wrote(w, err)
 		if err != nil {
 			chans.Sleep(g.ctx, time.Second)
+		} else if w.sync && g.cfg.Synced != nil {
+			g.cfg.Synced(w.record.Commit)
 		}
 	}
 }

@@ -70,6 +70,8 @@ type Config struct {
 	Machine Machine
 	Log     *slog.Logger
 
+	// Synced, if set, is told how far this disk has the commit index. Only so much is applied after a power cut, until there is a quorum.
+	Synced func(commit uint64)
 	// LogBytes is how far the log grows between snapshots; 2 MiB if zero. Up to four times
 	// as much stays in memory, for members that are away or behind.
 	LogBytes int

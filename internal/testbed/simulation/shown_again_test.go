@@ -1,5 +1,3 @@
-//go:build known
-
 package simulation
 
 import (
@@ -12,8 +10,8 @@ import (
 )
 
 // The power fails just after an alert was committed and shown. One edge returns long before the others.
-func TestKnownAnEdgeThatReturnsAloneShowsNoAlertAsNew(t *testing.T) {
-	for _, cut := range []sample.Time{10_350, 10_400, 10_450} {
+func TestAnEdgeThatReturnsAloneShowsNoAlertAsNew(t *testing.T) {
+	for _, cut := range []sample.Time{10_350, 10_400, 10_450, 10_500, 10_650} {
 		t.Run(fmt.Sprint(int(cut)), func(t *testing.T) {
 			s := small(rawLimit)
 			s.trip(rawLimit, 1, 0, 10*second)
@@ -43,6 +41,9 @@ func wantSnapshotIDsKept(r *run) {
 			for id, was := range alerts {
 				if was.Snapshot != "" && r.feeds.last[m][id].Snapshot == "" {
 					r.Errorf("%s showed %s with a snapshot id, and then with none", m.name, id)
+				}
+				if was.Standing == api.Confirmed && r.feeds.last[m][id].Standing != api.Confirmed {
+					r.Errorf("%s showed %s as confirmed, and then not", m.name, id)
 				}
 			}
 		}
