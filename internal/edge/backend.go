@@ -105,10 +105,8 @@ func (b backend) awaitLedger(ctx context.Context) error {
 // IsStarting implements model.Starter.
 func (b backend) IsStarting() bool { return !b.replica.current.Load() && b.maySoonCatchUp() }
 
-// IsNew implements model.Starter.
-func (b backend) IsNew(a *model.Alert) bool {
-	return a.Time > sample.Time(b.replica.shownThrough.Load())
-}
+// IsNew implements model.Starter. The ledger on this disk has every alert that was shown here with its snapshot id (unsynced.go).
+func (b backend) IsNew(a *model.Alert) bool { return a.Snapshot == "" }
 
 func (b backend) maySoonCatchUp() bool {
 	running, reachesMost := time.Since(b.started), 2*len(b.mesh.Statuses()) > len(b.ledger.Members())

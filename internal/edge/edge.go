@@ -191,7 +191,6 @@ func start(opts Options, own *farmSettings) (*Edge, error) {
 	e.mesh.Gauges = mesh.Gauges{Sync: e.ledger.SyncTime, ProcessorTime: opts.Used}
 	e.replica.syncWith(e.ledger.SyncCommit)
 	e.replica.showOld()
-	e.replica.noteStart(e.started)
 	e.loadEarlyAccounts()
 	if err := e.notices.load(); err != nil {
 		return nil, errors.Join(err, e.Close())

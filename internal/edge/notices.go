@@ -104,9 +104,12 @@ func (n *notices) run(ctx context.Context) {
 	work.Go(func() { n.runAdoptions(ctx) })
 	work.Go(func() { n.commitKeptShelves(ctx) })
 	work.Go(func() { n.commitWholeLog(ctx) })
-	var told map[string]listener
+	work.Go(func() {
+		for told := map[string]listener(nil); chans.Sleep(ctx, chans.UntilNext(mesh.Beat)); { // A starved edge is in reach only for moments.
+			told = n.tellNewcomers(told)
+		}
+	})
 	for chans.Sleep(ctx, chans.UntilNext(time.Second)) {
-		told = n.tellNewcomers(told)
 		if note, isDue := n.replica.explanation(n.name); isDue {
 			sink{n.Edge}.Note(note)
 		}

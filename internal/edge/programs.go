@@ -95,7 +95,8 @@ func (e updaterEdge) StandsStill() (does bool) {
 		*e.still = standstill{}
 		return false
 	}
-	e.Read(func(s *state.State) { does = e.still.look(s, e.name) })
+	owing, isCrowded := e.runner.Owing(), e.sched.IsCrowded()
+	e.Read(func(s *state.State) { does = e.still.look(s, e.name, owing, isCrowded) })
 	return does
 }
 

@@ -9,7 +9,6 @@ import (
 	"slices"
 	"sync"
 	"sync/atomic"
-	"time"
 
 	"github.com/windsnap/windsnap/internal/base/chans"
 	"github.com/windsnap/windsnap/internal/edge/log"
@@ -17,7 +16,6 @@ import (
 	"github.com/windsnap/windsnap/internal/edge/presence"
 	"github.com/windsnap/windsnap/internal/edge/state"
 	"github.com/windsnap/windsnap/internal/edge/upgrade"
-	"github.com/windsnap/windsnap/internal/net/ledger"
 	"github.com/windsnap/windsnap/internal/sample"
 	"github.com/windsnap/windsnap/internal/snapshot/records"
 	"github.com/windsnap/windsnap/internal/web/model"
@@ -63,8 +61,6 @@ type replica struct {
 	changed        func(state.Changes)
 	pendingChanged chan struct{}
 	log            *log.Log
-	// shownThrough is a sample.Time. No later alert has been shown in a state that the ledger has yet to come back to.
-	shownThrough atomic.Int64
 
 	// turn lets one caller at a time change stored and old. They hold mu as well while they write.
 	turn sync.Mutex
@@ -88,18 +84,6 @@ func newReplica(farmID int, samples *log.Log, changed func(state.Changes)) *repl
 	}
 }
 
-// noteStart works out the last time of which an earlier run may have shown a committed alert. A ledger moves every second,
-// and runs ahead of its disk only until that counts as hanging. Call it when the disk's has been replayed.
-func (r *replica) noteStart(started time.Time) {
-	r.mu.RLock()
-	defer r.mu.RUnlock()
-	stopped := sample.At(started)
-	if r.State.Now != 0 {
-		stopped = min(stopped, r.State.Now+sample.Time(ledger.HungAfter))
-	}
-	r.shownThrough.Store(int64(stopped + records.OnTime))
-}
-
 // setCurrent notes whether the ledger has caught up. The alerts that it goes through on
 // its way there are not news, so the feed's listeners have them restated instead.
 func (r *replica) setCurrent(current bool) {
@@ -113,7 +97,6 @@ func (r *replica) setCurrent(current bool) {
 	defer r.mu.Unlock()
 	r.current.Store(current)
 	if current {
-		r.shownThrough.Store(int64(sample.Forever))
 		r.feed.Break()
 	}
 }

@@ -9,7 +9,6 @@ import (
 	"github.com/windsnap/windsnap/internal/rule/plan"
 	"github.com/windsnap/windsnap/internal/sample"
 	"github.com/windsnap/windsnap/internal/snapshot/records"
-	"github.com/windsnap/windsnap/internal/web/model"
 )
 
 func TestALedgerThatGoesBackGivesNoSnapshotIDAgain(t *testing.T) {
@@ -32,25 +31,5 @@ func TestALedgerThatGoesBackGivesNoSnapshotIDAgain(t *testing.T) {
 	}
 	if len(ids) != 2 {
 		t.Errorf("two alerts have the ids %v", ids)
-	}
-}
-
-func TestAnAlertIsNewOnlyIfTheLastRunCannotHaveShownIt(t *testing.T) {
-	const second = sample.Second
-	started := sample.Now()
-	for name, c := range map[string]struct{ ledger, firstNew sample.Time }{
-		"a long stop":   {started - 60*second, started - 50*second},
-		"a short one":   {started - 3*second, started + 2*second},
-		"an empty disk": {0, started + 2*second},
-	} {
-		b := backend{&Edge{replica: newReplica(1, nil, func(state.Changes) {})}}
-		isNew := func(at sample.Time) bool { return b.IsNew(&model.Alert{Alert: records.Alert{Time: at}}) }
-		b.replica.State.Now = c.ledger
-		if b.replica.noteStart(started.UTC()); isNew(c.firstNew) || !isNew(c.firstNew+1) {
-			t.Errorf("after %s, new alerts don't begin %.0f s after the start", name, (c.firstNew - started).Seconds())
-		}
-		if b.replica.setCurrent(true); isNew(started + sample.Hour) {
-			t.Errorf("after %s, an alert is new though the ledger has caught up, and may go back again", name)
-		}
 	}
 }

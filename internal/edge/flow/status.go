@@ -8,6 +8,7 @@ import (
 	"slices"
 
 	"github.com/windsnap/windsnap/internal/edge/mesh"
+	"github.com/windsnap/windsnap/internal/edge/state"
 	"github.com/windsnap/windsnap/internal/sample"
 	"github.com/windsnap/windsnap/internal/snapshot/records"
 )
@@ -24,6 +25,24 @@ func eachRunning(tasks []*task, f func(*task)) {
 		}
 		t.mu.Unlock()
 	}
+}
+
+// Owing returns how far each task has come that waits for nothing, and has yet to work through what all its channels have brought.
+func (r *Runner) Owing() map[state.Slot]sample.Time {
+	const dozes = 2 * sample.Second
+	owing := map[state.Slot]sample.Time{}
+	eachRunning(r.placed.Load().list, func(t *task) {
+		brought := sample.Forever
+		for i := range t.channels {
+			if reader := t.channels[i].reader; reader != nil {
+				brought = min(brought, reader.parking().head)
+			}
+		}
+		if !t.isAsleep() && !t.fetching && brought != sample.Forever && brought > max(t.front.done, t.quietThrough)+dozes {
+			owing[t.slot] = t.front.done
+		}
+	})
+	return owing
 }
 
 // Coverage returns what this edge's share of each rule watches. The turbines that it

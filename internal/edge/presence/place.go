@@ -29,13 +29,13 @@ type placing struct {
 // Usable returns the boot of each edge that work may go to, or nil for the view's live edges, which it is given.
 // Without a leader it at first leaves out only those that have gone. An edge that is alone, or has
 // restarted, waits longer: it is likelier that it is cut off, or that the others are starting too.
-// So does one whose leader is stuck.
+// So does one whose leader is stuck. After a blackout it goes on until the new leader has a view, which slow disks can put off.
 func (j *Judge) Usable(live map[string]uint64) map[string]uint64 {
 	j.mu.Lock()
 	defer j.mu.Unlock()
 	state, wasByItself := j.lead.state(), j.placing.byItself
 	j.placing.live, j.placing.byItself = live, false
-	stranded := state >= Stranded || j.lead.isStuck()
+	stranded := state >= Stranded || j.lead.isStuck() || wasByItself && !j.sight.reachesOneOf(live)
 	if !stranded && state < Leaderless && (!wasByItself || j.lead.with >= handBack && j.lead.stuck == 0) {
 		return nil
 	}
@@ -59,6 +59,16 @@ func (j *Judge) Usable(live map[string]uint64) map[string]uint64 {
 	}
 	j.placing.byItself = true
 	return usable
+}
+
+// reachesOneOf reports whether one of some processes is in reach.
+func (s *Sight) reachesOneOf(boots map[string]uint64) bool {
+	for name, boot := range boots {
+		if status, inReach := s.InReach[name]; inReach && status.Boot == boot {
+			return true
+		}
+	}
+	return false
 }
 
 // MayBeAlone reports whether an edge that has no other to work with has had none for long enough to act on that.

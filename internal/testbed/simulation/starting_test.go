@@ -28,6 +28,14 @@ func TestAFeedShowsNewAlertsWhileItsEdgeWaitsForTheLedger(t *testing.T) {
 	}
 }
 
+func TestAFeedShowsAShortBlackoutsAlertsWhileItsEdgeWaits(t *testing.T) {
+	play(t, unledAfterABlackout(3*second, -second), nil, isShownAsItIsRaised)
+}
+
+func TestAnAlertSoonAfterAShortBlackoutWaitsForNoSlowDisk(t *testing.T) {
+	play(t, unledAfterABlackout(3*second, 2500*milli), nil, isShownAsItIsRaised)
+}
+
 // isShownAsItIsRaised wants alerts that were first shown with no snapshot, and so with no leader.
 func isShownAsItIsRaised(r *run) {
 	r.feeds.mu.Lock()
