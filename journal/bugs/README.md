@@ -9,7 +9,7 @@ With "No wrong answer", what is left concerns only tests, cost or reach. Open on
 | [slow-hq-failover](slow-hq-failover.md) | pictures took 8 s when one of headquarters' machines failed | Open |
 | [old-port-drain](old-port-drain.md) | a trial that closes a port may pass on what came through it | Mended |
 | [seed-72011202](seed-72011202.md) | switches that a gateway loses with its name are put down to the source or the farm | The check was wrong |
-| [shown-again](shown-again.md) | an edge that returns alone from a power cut shows committed alerts as new | Open |
+| [shown-again](shown-again.md) | an edge that returns alone from a power cut shows committed alerts as new | Mended |
 | [twin-signs](twin-signs.md) | a twin's lagging stream hides a switch's silence | Mended |
 | [held-silence](held-silence.md) | silences ring for gateways that the farm holds back | Mended |
 | [sec-1](sec-1.md) | a credential that is used at a farm works at headquarters | Open |
@@ -40,7 +40,7 @@ With "No wrong answer", what is left concerns only tests, cost or reach. Open on
 | [sec-2](sec-2.md) | an admin whom a disk image revived could keep their access | Mended in part |
 | [sec-4](sec-4.md) | mail with no password went to any server, with any certificate or none | Mended in part |
 | [stage-1](stage-1.md) | work on the past costs many times what it should | Mended in part |
-| [stalled-build](stalled-build.md) | an upgraded edge that judged nothing kept its turbines for five minutes | Mended in part |
+| [stalled-build](stalled-build.md) | an upgraded edge that judged nothing kept its turbines for five minutes | Mended |
 | [verge-3](verge-3.md) | a farm that polls Modbus at 100 Hz stays overloaded once it has missed polls | Open |
 | [wallclock-1](wallclock-1.md) | once the edges' clocks are put right, the Go client's turbines raise nothing | Mended in part |
 | [wallclock-2](wallclock-2.md) | an edge's clock is set back, and its gateways' alerts are withdrawn | Mended in part |
@@ -72,8 +72,8 @@ With "No wrong answer", what is left concerns only tests, cost or reach. Open on
 | [rounded-overtaken](rounded-overtaken.md) | the rest of a rounded second leaves no hole if the next overtakes it | Mended |
 | [rounded-twice](rounded-twice.md) | a twin's rounded samples count twice after a step back | Mended |
 | [seed-91000186](seed-91000186.md) | a birth's sample counts twice after a step back | Mended |
-| [slow-return](slow-return.md) | after a short blackout, an alert is raised only when slow disks recover | Open |
-| [feed-after-blackout](feed-after-blackout.md) | a restarted edge's feed shows no notice while it waits for its ledger | Mended in part |
+| [slow-return](slow-return.md) | after a short blackout, an alert is raised only when slow disks recover | Mended |
+| [feed-after-blackout](feed-after-blackout.md) | a restarted edge's feed shows no notice while it waits for its ledger | Mended |
 | [twin-one-time](twin-one-time.md) | a twin's samples of one time count twice | Mended, but for a limit |
 | [seed-62000064](seed-62000064.md) | a steady sensor's record lists no step of its clock | Check replaced |
 | [seed-71400045](seed-71400045.md) | three checks faulted answers that were right | Check replaced |

@@ -18,7 +18,7 @@ So those are the alerts from over 10 s after the last time in the ledger on its 
 | Send those of times since the start | The seed's alert is from a backlog, 0.2 s before it |
 | Look for the alert in the uncommitted end of the ledger's log | An edge applies what most have committed, before its own disk has it |
 
-**What is left.** An alert from before both of those times still waits, as the search does.
+**A second fix** replaced those times, since an alert from before both still waited. Since [shown-again](shown-again.md), an edge's disk has every alert that it has shown with a snapshot id. So the feed sends the events of all that have none. The search still waits.
 
-**Tests.** Without it, `TestAFeedShowsNewAlertsWhileItsEdgeWaitsForTheLedger` had its alerts 4.8 to 6.3 s after their raising. `TestAMachineThatIsStartingSendsOnlyNewAlertsUntilItRestates` holds the others back, and `TestAnAlertIsNewOnlyIfTheLastRunCannotHaveShownIt` has the bounds. A story for the second bound found [slow-return](slow-return.md).
-`TestKnownAFeedShowsAShortBlackoutsAlertsWhileItsEdgeWaits` shows what is left.
+**Tests.** Without the first fix, `TestAFeedShowsNewAlertsWhileItsEdgeWaitsForTheLedger` had its alerts 4.8 to 6.3 s after their raising. `TestAFeedShowsAShortBlackoutsAlertsWhileItsEdgeWaits` failed without the second. `TestAMachineThatIsStartingSendsOnlyNewAlertsUntilItRestates` holds the others back.
+The test of the two times went with them. A story for one of those found [slow-return](slow-return.md).

@@ -9,7 +9,7 @@ A feed [holds such alerts back](feed-after-blackout.md) only while it waits for 
 
 **It is older than the work on speed.** At d396e300 the test fails in the same way, for the same two of its three cuts.
 
-**Open.** Two fixes were built, and neither is sound. Both ran in the test's story, with the power cut every 50 ms from 0.2 to 0.8 s after the trip. Times are virtual.
+**Two fixes that failed.** Both ran in the test's story, with the power cut every 50 ms from 0.2 to 0.8 s after the trip. Times are virtual.
 
 | Built | An id is lost | What it costs |
 |---|---|---|
@@ -30,7 +30,11 @@ Its disk is the same in both. It must raise the alert in the second, and must no
 | Put the ledger's index in the feed's cursor | It doesn't say which alerts were shown, and a search has no cursor |
 | Have `client.Watch` drop an older state | The feed and the search would still be wrong for other programs |
 
-**Left to try.** Apply at once, but show an alert as pending and provisional until this disk has its commit. That delays no alert, and the promises allow it on a slow disk.
-It is no small change: the feed, the search and the pages need a second state of each such alert, and every alert would have two events where it has one. The alert could still be raised twice, unless it is first kept as a notice is.
+**Fix.** An edge applies at once, but shows an alert's snapshot id and its confirmation only when its own disk has their commit (`edge/unsynced.go`). A quick disk syncs that at once.
+The feed waits 50 ms for it, so a new alert is still one event. After that it shows the alert as provisional and with no id, which is just what the edge would show after a cut. So the wait decides no answer.
 
-**Test.** `TestKnownAnEdgeThatReturnsAloneShowsNoAlertAsNew`, with disks that take 100 ms. Its three cuts are too few to judge a fix: the early sync passes them all. Try every cut up to 0.8 s.
+**Cost.** One more sync before a farm's feed shows a new alert. On disks that take over 25 ms, an alert comes 50 ms later, and its id with the ledger's next write, as a second event. Headquarters' feed is as before.
+
+**What stays.** After the cut, such an alert may have a second `raised` event, in the same state. An end or an acknowledgement of the last moments can still be missing until there is a quorum, and so can what the edge had only just caught up on.
+
+**Test.** `TestAnEdgeThatReturnsAloneShowsNoAlertAsNew`, with disks that take 100 ms. It now holds standings too. It passed with the power cut every 50 ms from 0.2 to 1 s after the trip, and keeps five of those cuts.

@@ -6,8 +6,9 @@
 
 **What the logs show.** With `GOFLAGS=-tags=known`, the `seeds` command failed the story in orders 1002 and 1011, of 1000 to 1011, at 4f46f038. In both, an edge is elected 3 s after the return, and its first view takes 4 s more to commit.
 Turbine 1 alerts on time. The tasks of the other two raise nothing until the very moment of that view, so it is the view that they wait for, and not a sync of their samples. In order 1003, which passes, that leader's term ends before any view.
-A guess, which was not tested: the followers stop placing work by themselves once they hear a leader (`handBack` in `presence/place.go`).
 
-**Open.** After a blackout of 20 s, the same story passed in all 32 runs.
+**Cause.** Restarted edges place work by themselves while they have no leader. They stopped a second after they heard one, though its view still had only their earlier processes. So no task ran until the new view had got through the disks.
 
-**Test.** `TestKnownAnAlertSoonAfterAShortBlackoutWaitsForNoSlowDisk` is that story, unchanged.
+**Fix.** They go on for as long as the view has no process that is in reach (`presence/place.go`).
+
+**Tests.** The transcript `slow_first_view.txt` fails without it. The story is now `TestAnAlertSoonAfterAShortBlackoutWaitsForNoSlowDisk`, unchanged.
