@@ -132,8 +132,8 @@ func (r *replica) Apply(index uint64, data []byte) {
 	}
 	hurry, isHeld := r.unsynced.hurry, len(changes.Alerts) > 0 && len(r.unsynced.order) > 0
 	r.mu.Unlock()
-	if isHeld {
-		hurry()
+	if isHeld && !hurry() {
+		r.showUnsynced()
 	}
 	changes.Cuts = changes.Cuts || len(e.Shelves) > 0 // The uplink sends those on.
 	r.changed(changes)

@@ -14,24 +14,25 @@ import (
 // An edge applies what most have committed, before its own disk has that. If it returns alone from a power cut, its tasks find those
 // alerts again, as provisional and with no snapshot id. So it shows neither an id nor a confirmation until its disk has their commit.
 
-// syncPatience is how long the feed waits for that, so that a new alert is one event. It then shows the rest.
-const syncPatience = 50 * time.Millisecond
+// syncPatience is how long the feed waits for a quick disk, so that a new alert is one event. It then shows the rest.
+const syncPatience = 200 * time.Millisecond
 
 // unsynced is the alerts of which the ledger has more than may be shown. The replica's mutex guards it.
 type unsynced struct {
-	// hurry has the ledger sync its commit index. Nothing is held back while it is nil.
-	hurry func()
+	// hurry is ledger.Group.SyncCommit. Nothing is held back while it is nil.
+	hurry func() bool
 	// through is the index up to which it has, and moved signals a change of that. They need no mutex.
 	through atomic.Uint64
 	moved   chan struct{}
 	byID    map[records.AlertID]*unsyncedAlert
 	order   []*unsyncedAlert
-	isTimed bool // A timer is to call showUnsynced.
+	isTimed bool // A timer is to call endTimer.
 }
 
 type unsyncedAlert struct {
 	id    records.AlertID
 	index uint64
+	since time.Time
 	// hidesID says that its snapshot id is held back too, and isDue that the feed waits no longer.
 	hidesID, isDue bool
 	// told is what the feed last had of it, if anything.
@@ -70,10 +71,10 @@ func (r *replica) holdBack(id records.AlertID, index uint64, told *model.Alert, 
 	if all.byID == nil {
 		all.byID = map[records.AlertID]*unsyncedAlert{}
 	}
-	u := &unsyncedAlert{id: id, index: index, hidesID: isNew, told: told}
+	u := &unsyncedAlert{id: id, index: index, since: time.Now(), hidesID: isNew, told: told}
 	if all.byID[id], all.order = u, append(all.order, u); !all.isTimed {
 		all.isTimed = true
-		time.AfterFunc(syncPatience, r.showUnsynced)
+		time.AfterFunc(syncPatience, r.endTimer)
 	}
 }
 
@@ -96,10 +97,29 @@ func (r *replica) tell(u *unsyncedAlert) {
 	u.told = &alert
 }
 
-func (r *replica) showUnsynced() {
+// endTimer tells of those that have waited for long enough, and waits on for the rest.
+func (r *replica) endTimer() {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	r.unsynced.isTimed = false
+	for _, u := range r.unsynced.order {
+		switch left := syncPatience - time.Since(u.since); {
+		case u.isDue:
+		case left > 0:
+			r.unsynced.isTimed = true
+			time.AfterFunc(left, r.endTimer)
+			return
+		default:
+			u.isDue = true
+			r.tell(u)
+		}
+	}
+}
+
+// showUnsynced is for a disk that is not worth waiting for.
+func (r *replica) showUnsynced() {
+	r.mu.Lock()
+	defer r.mu.Unlock()
 	for _, u := range r.unsynced.order {
 		if !u.isDue {
 			u.isDue = true
@@ -148,7 +168,7 @@ func (r *replica) release(through uint64) {
 }
 
 // syncWith takes the ledger's SyncCommit, once that is open.
-func (r *replica) syncWith(hurry func()) {
+func (r *replica) syncWith(hurry func() bool) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	r.unsynced.hurry = hurry

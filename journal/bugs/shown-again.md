@@ -31,9 +31,9 @@ Its disk is the same in both. It must raise the alert in the second, and must no
 | Have `client.Watch` drop an older state | The feed and the search would still be wrong for other programs |
 
 **Fix.** An edge applies at once, but shows an alert's snapshot id and its confirmation only when its own disk has their commit (`edge/unsynced.go`). A quick disk syncs that at once.
-The feed waits 50 ms for it, so a new alert is still one event. After that it shows the alert as provisional and with no id, which is just what the edge would show after a cut. So the wait decides no answer.
+The feed waits up to 200 ms for it, so a new alert is still one event. After that, or at once on a slow disk, it shows the alert as provisional and with no id, which is just what the edge would show after a cut. So the wait decides no answer.
 
-**Cost.** One more sync before a farm's feed shows a new alert. On disks that take over 25 ms, an alert comes 50 ms later, and its id with the ledger's next write, as a second event. Headquarters' feed is as before.
+**Cost.** One more sync before a farm's feed shows a new alert. On disks that take over 60 ms, an alert comes as soon as before, and its id with the ledger's next write, as a second event. Headquarters' feed is as before.
 
 **What stays.** After the cut, such an alert may have a second `raised` event, in the same state. An end or an acknowledgement of the last moments can still be missing until there is a quorum, and so can what the edge had only just caught up on.
 

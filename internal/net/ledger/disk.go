@@ -118,15 +118,17 @@ func (g *Group) syncCommit() {
 	}
 }
 
-// SyncCommit has that done now, and not at the next tick, if the disk is quick.
-func (g *Group) SyncCommit() {
-	const quick = 25 * time.Millisecond
+// SyncCommit has that done now, and not at the next tick, if the disk is quick. It reports whether it is.
+func (g *Group) SyncCommit() (isQuick bool) {
+	const quick = 60 * time.Millisecond
 	g.mu.Lock()
 	defer g.mu.Unlock()
-	if g.hard.GetCommit() > g.disk.commit && min(g.disk.took[0], g.disk.took[1]) < quick {
+	isQuick = g.disk.err == nil && max(min(g.disk.took[0], g.disk.took[1]), age(g.disk.since)) < quick
+	if isQuick && g.hard.GetCommit() > g.disk.commit {
 		g.disk.sync = true
 		g.disk.wake.ring()
 	}
+	return isQuick
 }
 
 func (g *Group) runDisk() {
