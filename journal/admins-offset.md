@@ -42,4 +42,3 @@ The slowest write meanwhile took 0.12 s, and one soon after 1.4 s. In proportion
 - A gateway with only changes shows no lag, so nothing of it moves.
 - A historian whose offset the farm has changed since is mended back to that change.
 - Its cost on a day of a full turbine is not measured.
-- In most of those runs a move also raised a second alert at an old one's time, and withdrew it. That was not traced. The copies may lie on the originals for a moment, and put those 1 ns later.

@@ -9,6 +9,7 @@ import (
 	"sync"
 
 	"github.com/windsnap/windsnap/internal/edge/ingest/field"
+	"github.com/windsnap/windsnap/internal/edge/keep"
 	"github.com/windsnap/windsnap/internal/edge/log"
 	"github.com/windsnap/windsnap/internal/edge/route"
 	"github.com/windsnap/windsnap/internal/edge/series"
@@ -47,7 +48,7 @@ func (e *Edge) reception(ctx context.Context, turbine int) (*records.Reception, 
 	for back, kinds := range kindsBy {
 		// By arrival too, so that a sensor whose clock is far behind shows.
 		now := sample.Now()
-		had := e.keeper.Gather(ctx, log.Query{Turbine: turbine, Kinds: sample.KindsOf(kinds...), Span: sample.Span{From: now - back, To: now + sample.Minute}, Arrived: true})
+		had := e.gatherLatest(ctx, table, log.Query{Turbine: turbine, Kinds: sample.KindsOf(kinds...), Span: sample.Span{From: now - back, To: now + sample.Minute}, Arrived: true})
 		out.Away = append(out.Away, had.Away...)
 		for _, kind := range kinds {
 			out.Sensors = append(out.Sensors, hear(had.Entries, table.Shape(sample.Group{Turbine: turbine, Kind: kind}).Present(), now)...)
@@ -59,6 +60,14 @@ func (e *Edge) reception(ctx context.Context, turbine int) (*records.Reception, 
 	slices.Sort(out.Away)
 	out.Away = slices.Compact(out.Away)
 	return out, ctx.Err()
+}
+
+// gatherLatest asks all the logs, so that no change which has been moved passes for a sensor's last.
+func (e *Edge) gatherLatest(ctx context.Context, table *route.Table, query log.Query) *keep.Gathered {
+	had := e.keeper.Gather(ctx, query)
+	onChange := slices.DeleteFunc(slices.Collect(query.Kinds.All()), func(kind sample.KindID) bool { return !table.Catalog.Kinds[kind].OnChange })
+	had.Entries = e.sources.WithOldVoids(ctx, had.Entries, query, onChange...)
+	return had
 }
 
 // hear describes each sensor of a group that has a sample in some entries. A report-on-change

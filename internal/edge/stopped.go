@@ -32,7 +32,7 @@ func (e *Edge) stopped(ctx context.Context, table *route.Table, turbine int, hea
 		rate += table.Rate(sample.Group{Turbine: turbine, Kind: kind})
 	}
 	now, back := sample.Now(), sample.Time(min(sample.Hour.Seconds(), mostSearched/rate))*sample.Second
-	had := e.keeper.Gather(ctx, log.Query{Turbine: turbine, Kinds: sample.KindsOf(kinds...), Span: sample.Span{From: now - back, To: now}, InTurn: true})
+	had := e.gatherLatest(ctx, table, log.Query{Turbine: turbine, Kinds: sample.KindsOf(kinds...), Span: sample.Span{From: now - back, To: now}, InTurn: true})
 	if len(had.Away) > 0 {
 		return nil
 	}

@@ -283,6 +283,26 @@ func (c *Course) dateResends(samples []Sample, originals map[int]int, fresh Fres
 	keepWithMessage(samples, c.step, isResend, filled)
 	if areRounded(samples) {
 		keepWithSecond(samples, originals, isResend)
+		keepWithCopies(samples, isResend)
+	}
+}
+
+// keepWithCopies is for a seeming resend that is alone in its message. It goes with its copy on a twin's other leg,
+// if that has been found to be of a second run, and both came when that run would have sent them.
+func keepWithCopies(samples []Sample, isResend func(int) bool) {
+	late := map[saying][]*Sample{}
+	for i := range samples {
+		if s := &samples[i]; isResend(i) && !OnTime(s.lag(), s.Offset) && i+1 < len(samples) && standsAlone(samples, i, sample.Second) {
+			late[s.saying()] = append(late[s.saying()], s)
+		}
+	}
+	for i := 0; i < len(samples) && len(late) > 0; i++ {
+		other := &samples[i]
+		for _, s := range late[other.saying()] {
+			if OnTime(other.lag(), other.Offset) && OnTime(s.lag(), other.Offset) {
+				s.Offset, s.Unverified = other.Offset, other.Unverified
+			}
+		}
 	}
 }
 

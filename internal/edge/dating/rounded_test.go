@@ -114,3 +114,33 @@ func TestAStepBackWithinARoundedSecondShowsByTheNextFlush(t *testing.T) {
 		}
 	}
 }
+
+// The clock steps back 12 s. The second run's first sample of some second has the first run's value, and one leg sends it alone.
+func TestALoneRoundedSampleOfASecondRunGoesWithItsCopy(t *testing.T) {
+	var samples []Sample
+	var want []sample.Time
+	send := func(at, from, to sample.Time) { // In tenths of a second.
+		for n := from; n <= to; n++ {
+			s, offset := Sample{Stamp: epoch + n/10*second, Arrived: epoch + at, Says: uint64(n)}, sample.Time(0)
+			if n >= 616 {
+				s.Stamp, offset = s.Stamp-12*second, 12*second
+			}
+			if n == 620 {
+				s.Says -= 120
+			}
+			samples, want = append(samples, s), append(want, offset)
+		}
+	}
+	for n := sample.Time(10); n < 900; n += 10 {
+		at := n * 100 * ms
+		send(at+78*ms, n-9, n-1)
+		send(at+88*ms, n, n)
+		send(at+178*ms, n-8, n+1)
+	}
+	Periodic(samples, 100*ms, nil, Terms{})
+	for i, s := range samples {
+		if !agree(s.Offset, want[i]) {
+			t.Errorf("sample %d has the offset %v s, want %v s", s.Says, s.Offset.Seconds(), want[i].Seconds())
+		}
+	}
+}

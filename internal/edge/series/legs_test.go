@@ -7,6 +7,7 @@ import (
 	"testing"
 
 	"github.com/windsnap/windsnap/internal/edge/log"
+	"github.com/windsnap/windsnap/internal/edge/dating"
 	"github.com/windsnap/windsnap/internal/sample"
 )
 
@@ -158,4 +159,33 @@ func TestTheEndOfOneLegsConnectionIsNewsWhileTheOtherStands(t *testing.T) {
 	s.expectHoles(t, between(0, 20*second), "")
 	news, _ := News(s.entries[:1], end, s.shape)
 	expect(t, news.To, sample.Forever)
+}
+
+// Its first primary had kept it in order behind the other leg's, and the next has logged it as it came.
+func TestAnEntryWithTwoArrivalsCountsOnce(t *testing.T) {
+	s := story{shape: tenHertz}
+	var message []Reading
+	for value := range 9 {
+		message = append(message, says(second, float64(value)))
+		message[value].SetLeg(LegOf(1))
+	}
+	id := s.send(2*second, message...).ID
+	s.send(2*second+ms, message...).ID = id
+	if kept := len(pointsOf(s.read(between(0, 2*second)).Runs, 0)); kept != 9 {
+		t.Errorf("it has %d of 9 samples", kept)
+	}
+}
+
+// After a step back, one leg's second run could otherwise lead on to the other's first.
+func TestTwoLegsOfOneInstantAreDatedAsTwoMessages(t *testing.T) {
+	s := story{shape: tenHertz}
+	for leg := range uint32(2) {
+		r := says(second, float64(leg))
+		r.SetLeg(LegOf(leg))
+		s.send(2*second, r)
+	}
+	c := newCorrector(s.entries, Lineages{}, dating.Terms{}, t0+3*second)
+	if samples, _ := c.read(tenHertz).unpack(0, 1); samples[0][0].Arrived >= samples[0][1].Arrived {
+		t.Errorf("they came together: %+v", samples[0])
+	}
 }

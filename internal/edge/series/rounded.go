@@ -146,7 +146,7 @@ func birthsOutOfTurn(all []logged) (verdicts []verdict) {
 	}
 	var said []logged
 	for rest := all; len(rest) > 0; {
-		sent := rest[:lengthOf(rest, func(l *logged) bool { return l.entry == rest[0].entry })]
+		sent := rest[:lengthOf(rest, func(l *logged) bool { return l.cameWith(&rest[0]) })]
 		rest = rest[len(sent):]
 		said = slices.CompactFunc(slices.DeleteFunc(append(said[:0], sent...), isOfBirth), repeats)
 		for i := 0; i < len(all) && len(said) > 2; i++ {
@@ -180,7 +180,7 @@ func mayBeSequel(earlier [][]logged, sent []logged, full int) bool {
 // withoutResends returns what a leg's messages say, as far as none repeats the latest.
 func withoutResends(sent []logged) (said []logged) {
 	for len(sent) > 0 {
-		n := lengthOf(sent, func(l *logged) bool { return l.entry == sent[0].entry })
+		n := lengthOf(sent, func(l *logged) bool { return l.cameWith(&sent[0]) })
 		said, sent = append(said, messageOf(sent[:n], nil).after(said)...), sent[n:]
 	}
 	return said
@@ -189,7 +189,7 @@ func withoutResends(sent []logged) (said []logged) {
 // resentStarts returns the places of a leg's samples that begin their second again. A message that comes to it from an earlier time has its start.
 func resentStarts(sent []logged) (places []int) {
 	for i := 1; i < len(sent); i++ {
-		for n := 0; sent[i].opens && n < i && i+n < len(sent) && sent[i+n].entry == sent[i].entry && repeats(sent[n], sent[i+n]); n++ {
+		for n := 0; sent[i].opens && n < i && i+n < len(sent) && sent[i+n].cameWith(&sent[i]) && repeats(sent[n], sent[i+n]); n++ {
 			places = append(places, i+n)
 		}
 	}
@@ -261,7 +261,7 @@ func countLeg(start, sent []logged, full int) []verdict {
 	steady, hasResend := 0, false
 	for i := 0; i < len(sent); {
 		taker, fresh := sent[i].entry.Taker, 0
-		copies := lengthOf(sent[i:], func(l *logged) bool { return l.entry == sent[i].entry })
+		copies := lengthOf(sent[i:], func(l *logged) bool { return l.cameWith(&sent[i]) })
 		said, from := sent[i:i+copies], passed[taker]
 		if sent[i].opens || !isSteady(said) { // Else it may be a sensor's one sample too many.
 			from = 0
@@ -276,8 +276,8 @@ func countLeg(start, sent []logged, full int) []verdict {
 			for sent[i].opens && copies < min(len(own), len(said)) && slices.EqualFunc(own[:copies+1], said[:copies+1], repeats) {
 				copies++ // A resend of the second's start may go on with new samples.
 			}
-			last := sent[i+max(0, copies-1)].entry
-			fresh = lengthOf(sent[i+copies:], func(l *logged) bool { return l.entry == last })
+			last := &sent[i+max(0, copies-1)]
+			fresh = lengthOf(sent[i+copies:], func(l *logged) bool { return l.cameWith(last) })
 			if hasResend = hasResend || copies > 0; copies == 0 && len(own) > 0 {
 				steady += overlap(own, sent[i:i+fresh])
 			}

@@ -44,6 +44,11 @@ func byArrival(a, b *logged) int {
 	return cmp.Or(cmp.Compare(a.entry.Taker, b.entry.Taker), cmp.Compare(a.entry.Number, b.entry.Number), cmp.Compare(a.place, b.place))
 }
 
+// cameWith reports whether two are of one message. Two primaries may log a twin's entry with different arrivals, and one is then a resend.
+func (l *logged) cameWith(other *logged) bool {
+	return l.entry == other.entry && l.arrived == other.arrived
+}
+
 func byTime(a, b logged) int {
 	if a.Farm() != b.Farm() {
 		return cmp.Compare(a.Farm(), b.Farm())
@@ -151,7 +156,7 @@ func (s *sensor) takeAll(rest []logged) {
 		one := rest[:lengthOf(rest, func(l *logged) bool { return l.Time == rest[0].Time && l.Offset == rest[0].Offset })]
 		rest = rest[len(one):]
 		for verdicts := s.count(one); len(one) > 0; {
-			n := lengthOf(one, func(l *logged) bool { return l.entry == one[0].entry && l.legName() == one[0].legName() })
+			n := lengthOf(one, func(l *logged) bool { return l.cameWith(&one[0]) && l.legName() == one[0].legName() })
 			s.take(one[:n], verdicts)
 			if one = one[n:]; verdicts != nil {
 				verdicts = verdicts[n:]

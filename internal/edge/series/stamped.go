@@ -87,9 +87,19 @@ func (s *stamped) unpack(first, count int) (samples [][]dating.Sample, carried [
 	for i := range samples {
 		carried[i] = len(samples[i])
 	}
+	var as dating.Sample
+	var leg Leg
+	var last sample.Time
 	for _, e := range s.entries {
-		as, sender := dating.Sample{Arrived: e.Arrived, Paced: e.Paced, InOrder: e.InOrder, Final: e.Final, Unverified: e.Timing != ""}, s.senders[e.ID]
+		as = dating.Sample{Arrived: max(as.Arrived, e.Arrived), Paced: e.Paced, InOrder: e.InOrder, Final: e.Final, Unverified: e.Timing != ""}
+		sender, isFirst := s.senders[e.ID], true
 		for r := range readingsOf(e, s.shape.Kind) {
+			if isFirst && r.hasLeg() { // What comes together is taken for one message, and a twin's legs may come in one instant.
+				if leg != 0 && leg != r.legName() && e.Arrived == last {
+					as.Arrived++
+				}
+				leg, last, isFirst = r.legName(), e.Arrived, false
+			}
 			add(r, as, sender)
 		}
 	}

@@ -60,7 +60,7 @@ func (s *Stages) answerFetch(ctx context.Context, request fetchRequest) (series.
 		return series.Stretch{}, ErrNotYet
 	}
 	c.lock()
-	ready := !c.hasEnded() && !c.stalled()
+	ready := !c.hasEnded() && !c.stalled() && !c.dates.overlaid.Meets(span)
 	if ready {
 		c.hurry(span.To)
 		span.To = max(span.From, min(span.To, c.frontier(sample.Now())))
@@ -85,6 +85,9 @@ func (s *Stages) answerFetch(ctx context.Context, request fetchRequest) (series.
 	}
 	c.lock()
 	defer c.unlock()
+	if c.dates.overlaid.Meets(span) {
+		return series.Stretch{}, ErrNotYet
+	}
 	return *c.forTasks(&stretch), nil
 }
 
@@ -103,7 +106,7 @@ func (c *channel) entriesIn(ctx context.Context, wider, span sample.Span, arrive
 	query := log.Query{Turbine: c.group.Turbine, Kinds: sample.KindsOf(c.group.Kind), Span: wider, Arrived: arrived, InTurn: true}
 	had := c.ask(ctx, query, span)
 	if c.shape.OnChange {
-		c.addOldVoids(ctx, had, query)
+		had.Entries = c.WithOldVoids(ctx, had.Entries, query, c.group.Kind)
 	}
 	return had
 }

@@ -257,7 +257,26 @@ func (l *look) move(ctx context.Context, c *series.Correction) bool {
 	announce, cancel := context.WithTimeout(ctx, keepPatience)
 	defer cancel()
 	_, err := l.stages.AwaitReport(announce, []int{l.turbine})
-	return err == nil && l.declareAmbiguous(announce, c.Copies) && l.keepAll(ctx, c.Copies) && l.keepAll(ctx, c.Voids)
+	if err != nil || !l.declareAmbiguous(announce, c.Copies) {
+		return false
+	}
+	l.noteOverlaid(spansOf(c.Copies).Minus(spansOf(c.Voids).Holes(sample.Span{To: sample.Forever})))
+	defer l.noteOverlaid(nil)
+	return l.keepAll(ctx, c.Copies) && l.keepAll(ctx, c.Voids)
+}
+
+// noteOverlaid keeps tasks from reading some spans meanwhile. The samples of two times are mixed there, and could raise any alert.
+func (l *lane) noteOverlaid(spans sample.Spans) {
+	l.lock()
+	defer l.unlock()
+	l.dates.overlaid = spans
+}
+
+func spansOf(entries []log.Entry) (spans sample.Spans) {
+	for i := range entries {
+		spans = spans.Add(entries[i].Span)
+	}
+	return spans
 }
 
 // keepAll reports whether some entries have reached two disks. It takes them a few at a time, as a gateway would.

@@ -61,7 +61,9 @@ type misdated struct {
 	due, looking bool
 	goesOn       bool             // The last look was too long, and has left its rest to the next.
 	copies       map[copyKey]bool // Those that are being logged.
-	mend         mending
+	// overlaid is where those lie on samples that have yet to be voided.
+	overlaid sample.Spans
+	mend     mending
 	// searches is those of the last look that found no evidence.
 	searches   []searched
 	searchedAt sample.Time

@@ -103,6 +103,17 @@ func TestAnAdminsOffsetMovesWhatIsKeptAndItsAlerts(t *testing.T) {
 	}
 }
 
+// Each sample's copy is logged on another's time, and that one is voided a sync later.
+func TestAMoveRaisesNoAlertOnTheWay(t *testing.T) {
+	s := slowWithASwitch(line, 40*second, 60*second)
+	s.sync = 200 * time.Millisecond
+	play(t, s, func(r *run) { r.setOffsetAt(100*second, 40*time.Second, 0) }, func(r *run) {
+		if r.wantAsIfHotAt(60 * second); len(r.list(r.groups[0])) != 6 {
+			r.Errorf("there are %d alerts, and only three have moved", len(r.list(r.groups[0])))
+		}
+	})
+}
+
 // The second offset is a mistake, and moves all that is kept 40 s back.
 func TestAnAdminsOffsetCanBeTakenBack(t *testing.T) {
 	play(t, slowWithASwitch(mqttJSON, 40*second, 50*second), func(r *run) {
