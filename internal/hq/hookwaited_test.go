@@ -8,6 +8,7 @@ import (
 	"github.com/windsnap/windsnap/internal/base/must"
 	"github.com/windsnap/windsnap/internal/sample"
 	"github.com/windsnap/windsnap/internal/snapshot/assemble"
+	"github.com/windsnap/windsnap/internal/snapshot/records"
 	"github.com/windsnap/windsnap/internal/web/model"
 )
 
@@ -55,4 +56,25 @@ func TestAlertsThatWaitedForTheHoursAreAllNamed(t *testing.T) {
 		c.change(alerts, recovery)
 		c.hears(5*time.Second, "alert_cleared 20, alert_cleared 6")
 	})
+}
+
+// They were raised as a flood, and their ends or acknowledgements arrive together, as after a link's outage.
+func TestWhatBefellAFloodsAlertsOneByOneIsAllNamed(t *testing.T) {
+	for event, change := range map[string]func(*records.Alert, sample.Time){
+		"alert_cleared": func(a *records.Alert, at sample.Time) { a.Cleared = at },
+		"alert_acked":   func(a *records.Alert, at sample.Time) { a.Ack = &records.Ack{By: "ann", At: at} },
+	} {
+		t.Run(event, func(t *testing.T) {
+			inBubble(t, 3, 1, func(r *rig) {
+				c := r.onCall(model.Webhook{Events: []string{event}})
+				apart, together := c.raise(30), c.raise(30)
+				at := sample.Now()
+				c.f.wait(2 * time.Minute)
+				c.change(apart, func(a *records.Alert) { at += 2 * sample.Second; change(a, at) })
+				c.hears(5*time.Second, event+" 20, "+event+" 10")
+				c.change(together, func(a *records.Alert) { change(a, at) })
+				c.hears(5*time.Second, event+" 30")
+			})
+		})
+	}
 }

@@ -199,7 +199,7 @@ func (c *Config) gather(b *archive.Batch, hook model.Webhook) (pause time.Durati
 		return 0, false, err
 	}
 	if isPage := hook.IsPager() && last.Incident.ID != "" || last.IsReminder; !isPage {
-		if isSplit, err := c.split(b, taken[0].Key, last); isSplit || err != nil {
+		if isSplit, err := c.split(b, &hook, taken[0].Key, last); isSplit || err != nil {
 			return 0, false, err
 		}
 	}

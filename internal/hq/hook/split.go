@@ -9,13 +9,14 @@ import (
 	"github.com/windsnap/windsnap/internal/hq/index"
 	"github.com/windsnap/windsnap/internal/sample"
 	"github.com/windsnap/windsnap/internal/snapshot/records"
+	"github.com/windsnap/windsnap/internal/web/model"
 	"github.com/windsnap/windsnap/internal/web/notify"
 )
 
 // split puts an event back in its queue, at a key, as several, if its alerts only came together and did not happen so.
 // A link's outage or a gateway's backlog makes no flood of them. What people do to many alerts at once is one.
-func (c *Config) split(b *archive.Batch, key []byte, e event) (isSplit bool, err error) {
-	if len(e.Alerts) <= notify.Listed || e.Type == api.HookAlertAcked || e.Type == api.HookAlertReviewed {
+func (c *Config) split(b *archive.Batch, hook *model.Webhook, key []byte, e event) (isSplit bool, err error) {
+	if len(e.Alerts) <= notify.Listed || e.Type == api.HookAlertReviewed || e.Type == api.HookAlertAcked && hook.Pages() {
 		return false, nil
 	}
 	happened := map[records.AlertID]sample.Time{}
@@ -25,7 +26,7 @@ func (c *Config) split(b *archive.Batch, key []byte, e event) (isSplit bool, err
 			return false, err
 		}
 		if row.Value != nil {
-			happened[id] = row.Value.Alert.Time
+			happened[id] = e.timeOf(&row.Value.Alert, hook)
 		}
 	}
 	loads := notify.Loads(e.Alerts, func(id records.AlertID) sample.Time { return happened[id] })
@@ -37,4 +38,17 @@ func (c *Config) split(b *archive.Batch, key []byte, e event) (isSplit bool, err
 		index.Set(b, binary.BigEndian.AppendUint32(slices.Clip(key), uint32(i)), e)
 	}
 	return true, nil
+}
+
+// timeOf returns when an event befell one of its alerts. For a webhook that pages, an incident ends as a whole.
+func (e event) timeOf(alert *records.Alert, hook *model.Webhook) sample.Time {
+	switch {
+	case e.Type == api.HookAlertCleared && !hook.Pages():
+		return alert.Cleared
+	case e.Type != api.HookAlertAcked:
+		return alert.Time
+	case alert.Ack == nil: // It was made here, and the farm does not show it yet.
+		return 0
+	}
+	return alert.Ack.At
 }
