@@ -188,7 +188,7 @@ func start(opts Options, own *farmSettings) (*Edge, error) {
 		stop()
 		return nil, errors.Join(fmt.Errorf("open the ledger: %w", err), e.log.Close())
 	}
-	e.mesh.Gauges = mesh.Gauges{Sync: e.ledger.SyncTime, ProcessorTime: opts.Used}
+	e.mesh.Gauges = mesh.Gauges{Sync: e.ledger.SyncTime, ProcessorTime: opts.Used, IsFull: e.sched.IsFull}
 	e.replica.syncWith(e.ledger.SyncCommit)
 	e.replica.showOld()
 	e.loadEarlyAccounts()

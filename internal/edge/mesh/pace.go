@@ -22,10 +22,11 @@ const (
 	coresOver = 3
 )
 
-// Gauges is what a machine can measure of itself. Either may be nil.
+// Gauges is what a machine can measure of itself. Any may be nil.
 type Gauges struct {
 	Sync          func() time.Duration // How long its disk keeps taking.
 	ProcessorTime func() time.Duration // All that the process has had.
+	IsFull        func() bool          // It has no processor time to spare.
 }
 
 // trips times one peer's. Its times count from the mesh's start.
@@ -134,6 +135,7 @@ func (m *Mesh) pace() (pace presence.Pace) {
 		copy(m.usages[:], m.usages[1:])
 		m.usages[coresOver-1], pace.Cores = usage{now, had}, float32(had-then.had)/float32(max(now-then.at, Beat))
 	}
+	pace.IsFull = m.Gauges.IsFull != nil && m.Gauges.IsFull()
 	return pace
 }
 

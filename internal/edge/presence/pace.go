@@ -13,6 +13,9 @@ const (
 	timesUsual                   = 4
 	// One that is late is slow if it gets under slowShare of its fellows' processor time, and busy if it gets over busyShare.
 	slowShare, busyShare = 0.6, 1.25
+	// While its fellows are full, they would be as late with its work, and moving that makes more.
+	// It must then be late for plainAfter beats, with under crawlShare of their time or with its disk.
+	crawlShare = 0.3
 	// These count late beats. One that is neither may only share a crowded host, and gets longest.
 	crawlsAfter, slowDiskAfter, busyAfter, plainAfter = 3, 4, 20, 50
 	// LeastJudged is the fewest machines among which a slow one shows. Two only wait for each other.
@@ -29,6 +32,8 @@ type Pace struct {
 	Sync time.Duration `cbor:",omitempty"`
 	// Cores is the processor time that it has just been getting.
 	Cores float32 `cbor:",omitempty"`
+	// IsFull says that it has no processor time to spare.
+	IsFull bool `cbor:",omitempty"`
 }
 
 // Pacer judges each machine of a group by its progress against its fellows'. Every machine has one, and they go by the same statuses.
@@ -51,6 +56,8 @@ type course struct {
 	cores, usualCores float32
 	// These rise while it is late, slow, busy, and late with its disk. They fall while it is not.
 	late, slow, busy, lateDisk int
+	// stuck does while it gets next to nothing done.
+	stuck int
 	// calm counts since any of that was more than a blip.
 	calm int
 	easing
@@ -118,17 +125,31 @@ func (p *Pacer) judge(name string, inReach map[string]Status) {
 	_, cores := mediansOfOthers(name, inReach, func(other string) float32 { return p.courses[other].cores })
 	progress, _ := mediansOfOthers(name, inReach, func(other string) float32 { return p.courses[other].progress() })
 	mayJudge := len(inReach) >= LeastJudged && wait <= wellUpTo
+	isDiskLate := inReach[name].Pace.Sync >= max(lateFrom, timesUsual*sync)
+	c.stuck = tally(c.stuck, isDiskLate || c.wait >= lateFrom && c.cores <= crawlShare*cores)
+	mayJudge = mayJudge && (c.parts == AllParts || c.stuck >= plainAfter || !areOthersFull(name, inReach))
 	isLate, isBusy := mayJudge && c.wait >= max(lateFrom, timesUsual*wait), c.cores > busyShare*cores
 	hasSlumped := mayJudge && c.wait >= max(lagsFrom, 2*wait) && c.progress() < min(progress, 1)/2
 	isSlow := hasSlumped || isLate && !isBusy && (c.cores <= slowShare*max(cores, c.usualCores) || c.late >= plainAfter)
 	c.late, c.slow, c.busy = tally(c.late, isLate || isSlow), tally(c.slow, isSlow), tally(c.busy, isLate && isBusy)
-	c.lateDisk = tally(c.lateDisk, mayJudge && inReach[name].Pace.Sync >= max(lateFrom, timesUsual*sync))
+	c.lateDisk = tally(c.lateDisk, mayJudge && isDiskLate)
 	switch {
 	case c.late > 1 || c.lateDisk > 1:
 		c.calm = 0
 	case c.wait <= max(wellUpTo, wait):
 		c.calm++
 	}
+}
+
+// areOthersFull reports whether at least half of them are.
+func areOthersFull(name string, inReach map[string]Status) bool {
+	full := 0
+	for other, status := range inReach {
+		if other != name && status.Pace.IsFull {
+			full++
+		}
+	}
+	return 2*full >= len(inReach)-1
 }
 
 // tally counts a beat. A good one takes half away, so that a machine which is late by fits is found too.

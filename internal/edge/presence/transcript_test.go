@@ -91,7 +91,7 @@ func (f *farm) do(verb string, words []string) error {
 		f.apart = words
 	case "lacking":
 		f.lacking = words
-	case "delay", "sync", "cores":
+	case "delay", "sync", "cores", "full":
 		for _, name := range words[1:] {
 			f.edges[name].set(verb, must.Get(strconv.ParseFloat(words[0], 64)))
 		}
@@ -115,6 +115,8 @@ func (e *edge) set(what string, value float64) {
 		e.delay = d
 	case "sync":
 		e.status.Pace.Sync = d
+	case "full":
+		e.status.Pace.IsFull = value > 0
 	default:
 		e.status.Pace.Cores = float32(value)
 	}

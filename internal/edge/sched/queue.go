@@ -15,6 +15,8 @@ const (
 	reservedFor = 100 * time.Millisecond
 	// A class may save its share for saveFor, and pays for a long turn for oweFor at most, since that may have been a freeze.
 	saveFor, oweFor = 50 * time.Millisecond, 2 * time.Second
+	// strainOver is about how long a queue remembers that work has waited.
+	strainOver = 2 * time.Second
 )
 
 // leastShares are parts of all the processors. Snapshots' is more than it takes to fill a link. They use no more than that needs.
@@ -42,7 +44,9 @@ type queue struct {
 	credit [Classes]time.Duration
 	// unlooked is how long the lower classes have worked since one found a processor to spare.
 	unlooked time.Duration
-	usage    [Classes]Usage
+	// strain is the recent share of the time in which some work waited for a turn.
+	strain float64
+	usage  [Classes]Usage
 }
 
 // reservation keeps a processor from the classes below Intake.
@@ -55,6 +59,10 @@ type reservation struct {
 func (q *queue) advance(now time.Time) {
 	passed := min(max(0, now.Sub(q.now)), oweFor)
 	q.now = now
+	weight := min(1, float64(passed)/float64(strainOver))
+	if q.strain *= 1 - weight; q.hasWaiting() {
+		q.strain += weight
+	}
 	q.reserved = slices.DeleteFunc(q.reserved, func(r reservation) bool { return !now.Before(r.until) })
 	for _, t := range q.held {
 		if t.isOwed {

@@ -52,6 +52,12 @@ func (s *Scheduler) SetBehind(backlogs int) { s.step(func(q *queue) { q.behind =
 // IsCrowded reports whether work that takes no turns is waiting for a processor.
 func (s *Scheduler) IsCrowded() bool { return s.crowd() > 2*s.queue.cores }
 
+// IsFull reports whether work has lately waited for a turn more often than not. More work would then only wait too.
+func (s *Scheduler) IsFull() (isFull bool) {
+	s.step(func(q *queue) { isFull = q.strain > 0.5 })
+	return isFull
+}
+
 // step changes the queue, and hands out the turns that it then gives.
 func (s *Scheduler) step(change func(*queue)) {
 	s.mu.Lock()

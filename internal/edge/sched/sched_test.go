@@ -211,3 +211,20 @@ func TestAJobIsAsUrgentAsTheWorkThatWaitsForIt(t *testing.T) {
 		r.expectOrder(t, "abc")
 	})
 }
+
+func TestAnEdgeIsFullOnlyWhileWorkMostlyWaits(t *testing.T) {
+	onRig(t, 1, func(t *testing.T, r *rig) {
+		ctx := By(r.ctx, Past, time.Now())
+		for range 1000 {
+			r.all.Go(func() { Do(ctx, func() { time.Sleep(slice) }) })
+		}
+		var got [3]bool
+		for i, wait := range []time.Duration{500 * milli, 4 * time.Second, 4 * time.Second} {
+			time.Sleep(wait)
+			got[i] = r.IsFull()
+		}
+		if got != [3]bool{false, true, false} {
+			t.Errorf("it is full at the start, in the middle and afterwards: %v", got)
+		}
+	})
+}
