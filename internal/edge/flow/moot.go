@@ -30,6 +30,7 @@ type mooting struct {
 
 // doubtInput is distrust for late input.
 func (t *task) doubtInput(span sample.Span) {
+	t.noteListed(span)
 	isUnmet := t.front != nil && t.reviewing.Empty() && span.From > max(t.front.since+1, slices.Max(t.front.cursors))
 	own := t.unmet.Union(sample.Spans{}.Add(span).Minus(t.dirty))
 	if t.distrust(span); isUnmet {

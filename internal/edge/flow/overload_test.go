@@ -83,3 +83,24 @@ func wantOneReview(t *testing.T, holdUp func(*farm) (end func())) {
 		})
 	}
 }
+
+// The task has an active alert, and so goes first. Its backlog comes a second at a time, among other work that has no end.
+func TestOnABusyEdgeABacklogThatTricklesInIsReadAboutOnce(t *testing.T) {
+	for _, length := range []sample.Time{20, 200} {
+		story(t, hot, func(f *farm) {
+			f.heatUp(1, 290, 1000)
+			f.runUntil(300)
+			defer f.crowd(0)()
+			before := f.decoded.Load()
+			for s := range length {
+				f.list(1, 50+s, 51+s)
+				f.runUntil(301 + s)
+			}
+			f.runUntil(306 + length)
+			const around = 3 * 40 // Its warm-up on both sides, for three reviews.
+			if read := sample.Time(f.decoded.Load()-before) / second; read > length+around || len(f.waiver(1).Doubts) > 0 {
+				t.Errorf("for %d s it has read %d s, and has left %v", length, read, f.waiver(1).Doubts)
+			}
+		})
+	}
+}

@@ -40,6 +40,8 @@ type review struct {
 	took   sample.Time // With its waits for a turn, and without those for a source stage.
 	asked  sample.Time
 	ride   *ride
+	// hasBegun says that it has had its first turn, and wasPutLast that it has waited for that behind all other work. The task's mutex guards both.
+	hasBegun, wasPutLast bool
 }
 
 // believed lists the alerts that stand as far as this task knows, by rising time.
@@ -196,7 +198,7 @@ func (r *Runner) review(t *task, build func() *review) {
 	isOutdated := false
 	_, leave := sched.Hold(ctx, 0) // Its legs would wait behind the same reads, while more is listed.
 	leave()
-	sched.Do(ctx, func() { build, isOutdated = r.beginAnew(t) })
+	sched.Do(ctx, func() { build, isOutdated = r.beginAnew(t, v) })
 	if r.farm.Steady() < v.asked {
 		v.took = sample.Now() - v.asked
 	}
@@ -206,6 +208,9 @@ func (r *Runner) review(t *task, build func() *review) {
 		v.asked, v.took = old.asked, old.took
 		r.endReview(t, old, false)
 	}
+	t.mu.Lock()
+	v.hasBegun = true
+	t.mu.Unlock()
 	r.endReview(t, v, (!isOutdated || build != nil) && r.runReview(t, v))
 }
 
@@ -219,12 +224,12 @@ func (r *Runner) endReview(t *task, v *review, hasFinished bool) {
 	}
 }
 
-// beginAnew has a review that has read nothing take in the spans that were listed while it waited, if that at most doubles its work.
+// beginAnew has a review that has read nothing take in the spans that were listed while it waited, if it waited for those, or they at most double its work.
 // Otherwise the longer the queue, the more of its reviews would be made twice.
-func (r *Runner) beginAnew(t *task) (build func() *review, isOutdated bool) {
+func (r *Runner) beginAnew(t *task, v *review) (build func() *review, isOutdated bool) {
 	fits := func() bool {
 		one := t.firstOf(t.dirty.Add(t.reviewing))
-		return t.dirty.Meets(one) && one.To >= t.reviewing.To && one.Len() <= 2*(t.reviewing.Len()+t.warmUp)
+		return t.dirty.Meets(one) && one.To >= t.reviewing.To && (v.wasPutLast || one.Len() <= 2*(t.reviewing.Len()+t.warmUp))
 	}
 	t.mu.Lock()
 	mayFit := fits()

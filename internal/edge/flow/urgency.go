@@ -20,6 +20,10 @@ const (
 	patience = 4
 	// A task is suspect for suspectFor after a sign that it may alert. It then goes ahead of others that have up to headStart less to read.
 	suspectFor, headStart = 30 * sample.Second, 2 * farBehind
+	// longestWait is how much later than it was asked for any work is due.
+	longestWait = 30 * sample.Minute
+	// More late input is expected while old spans are listed within comesWithin of one another.
+	comesWithin = 3 * sample.Second
 )
 
 // urgency is what says whether a task's work on the past goes first. Its task's mutex guards it.
@@ -31,7 +35,9 @@ type urgency struct {
 	isCatchingUp atomic.Bool
 	// Until ruleAlertedUntil it has half of that head start, since its rule has lately alerted on some turbine.
 	ruleAlertedUntil sample.Time
-	// hurry gives its head start to a catch-up's step that has none, and hurryReview to a review's. They are nil at other times.
+	// listedAt is when an old span of its input was last listed. More are expected until moreUntil.
+	listedAt, moreUntil sample.Time
+	// hurry gives its head start to a catch-up's step that has none, and hurryReview gives a review's step its present place. They are nil at other times.
 	hurry, hurryReview func()
 }
 
@@ -40,20 +46,32 @@ type urgency struct {
 func (t *task) toRead(run *run, goal sample.Time) sample.Time {
 	// A rule across turbines has many inputs, and stands for as many tasks.
 	const mostInputs, usualRate = 4, 100
-	const longest = 30 * sample.Minute
 	inputs := min(float64(min(len(run.inputs), mostInputs)), t.rate/usualRate)
-	return sample.Time(min(float64(max(0, goal-run.done))*inputs, float64(longest/patience)))
+	return sample.Time(min(float64(max(0, goal-run.done))*inputs, float64(longestWait/patience)))
 }
 
-// due returns the context for work that was asked for at some time. Those with least left to read go first, so a limit
+// due returns when work is due that was asked for at some time. Those with least left to read go first, so a limit
 // doesn't wait for an hour's mean. A long one is overtaken only for a while. The caller holds t.mu.
-func (t *task) due(asked, left sample.Time) context.Context {
+func (t *task) due(asked, left sample.Time) sample.Time {
 	if t.goesFirst() {
 		left -= headStart
 	} else if asked < t.ruleAlertedUntil {
 		left -= headStart / 2
 	}
-	return sched.By(t.ctx, sched.Past, time.Unix(0, int64(asked+patience*left)))
+	return asked + patience*left
+}
+
+func (t *task) pastBy(due sample.Time) context.Context { return sched.By(t.ctx, sched.Past, due.UTC()) }
+
+// noteListed takes a late span of its input. The caller holds t.mu.
+func (t *task) noteListed(span sample.Span) {
+	switch now := sample.Now(); {
+	case span.From > now-2*comesWithin: // It is no backlog's, or that has ended.
+	case now-t.listedAt > comesWithin:
+		t.listedAt = now
+	case now-t.listedAt > comesWithin/10: // Otherwise they are of one report.
+		t.listedAt, t.moreUntil = now, now+comesWithin
+	}
 }
 
 // goesFirst reports whether an alert may wait for a task's work on the past: for its start, its confirmation or its end.
@@ -62,14 +80,25 @@ func (t *task) goesFirst() bool {
 }
 
 // reviewDue is due for a review's next step, which is hurried if the task comes to go first meanwhile.
+// A review reads its warm-up on both sides, however short its span. So while more is being listed, one that has yet to begin
+// goes behind all other work, and then takes in all that has come. An edge that has time to spare makes many, and a busy one few.
 func (t *task) reviewDue(v *review, goal sample.Time) context.Context {
 	left := t.toRead(v.run, goal)
-	ctx, job := sched.NewJob(t.due(v.asked, left))
-	if t.hurryReview = nil; !t.goesFirst() {
-		t.hurryReview = func() {
-			first := t.due(v.asked, left)
-			job.Raise(first)
-			v.ride.raise(first)
+	due := func() sample.Time {
+		usual := t.due(v.asked, left)
+		if !v.hasBegun && sample.Now() < t.moreUntil {
+			v.wasPutLast = true
+			return v.asked + longestWait
+		}
+		return usual
+	}
+	was := due()
+	ctx, job := sched.NewJob(t.pastBy(was))
+	t.hurryReview = func() {
+		if is := due(); is < was {
+			was = is
+			job.Raise(t.pastBy(is))
+			v.ride.raise(t.pastBy(is))
 		}
 	}
 	return ctx
@@ -78,7 +107,7 @@ func (t *task) reviewDue(v *review, goal sample.Time) context.Context {
 // catchUpDue is due for the front. One that is suspect is live work, since a live alert may wait for it, unless it has much to read.
 func (t *task) catchUpDue(front *run, asked sample.Time) context.Context {
 	goal := min(sample.Now(), t.until)
-	ctx := t.due(asked, t.toRead(front, goal))
+	ctx := t.pastBy(t.due(asked, t.toRead(front, goal)))
 	if t.isSuspect() && t.rate*(goal-front.done).Seconds() <= 4*stepSamples {
 		return sched.By(ctx, sched.Live, time.Unix(0, int64(asked)))
 	}
@@ -87,7 +116,7 @@ func (t *task) catchUpDue(front *run, asked sample.Time) context.Context {
 
 func (t *task) isSuspect() bool {
 	if t.isGlimpsed.Swap(false) {
-		t.suspectUntil = sample.Now() + suspectFor
+		t.suspectUntil, t.moreUntil = sample.Now()+suspectFor, 0
 	}
 	return sample.Now() < t.suspectUntil
 }
@@ -151,9 +180,8 @@ func (r *reader) pushedValues(since sample.Time) stage.Range {
 
 // nudgeReview hurries one that has become urgent. The caller holds t.mu.
 func (t *task) nudgeReview() {
-	if t.hurryReview != nil && t.goesFirst() {
+	if t.hurryReview != nil {
 		t.hurryReview()
-		t.hurryReview = nil
 	}
 }
 
