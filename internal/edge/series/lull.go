@@ -31,8 +31,8 @@ func (f *Feed) Lull(l Lull) {
 		isPlain = len(g.batches) == 0 && l.hasCells(f.steady.cells)
 	case g.sensors == nil && len(f.unread.all) == 0:
 		isPlain = !slices.ContainsFunc(g.batches, func(b batch) bool { return b.span.To > f.through && !l.hasRuns(b.runs) })
-	case g.isStill(f.through):
-		isPlain = !slices.ContainsFunc(g.sensors, func(s sensor) bool { return !l.has(s.kept[len(s.kept)-1].Value) })
+	case g.shape.OnChange: // Its signs of life may make a value known, unsure or unknown, but bring no other.
+		isPlain = len(g.batches)+len(f.unread.all) == 0 && (l.Values == stage.AllValues() || !slices.ContainsFunc(g.sensors, l.lacksSome))
 	}
 	if isPlain {
 		f.lull = Lull{Until: min(l.Until, f.through+longestLull), Values: l.Values}
@@ -54,12 +54,16 @@ func (f *Feed) keepsLull(e part) bool {
 	case e.Form == log.Batch:
 		return g.sensors == nil && f.lull.hasRuns(g.batches[len(g.batches)-1].runs)
 	case g.shape.OnChange:
-		return g.still.isTried && g.still.isFound && g.still.values.Holds()
+		return true
 	}
 	return f.isSteady() && f.steady.cellsOf(e.Entry) != nil && f.lull.hasCells(f.steady.newest)
 }
 
 func (l *Lull) has(v float64) bool { return l.Values.Low <= v && v <= l.Values.High }
+
+func (l *Lull) lacksSome(s sensor) bool {
+	return slices.ContainsFunc(s.kept, func(kept logged) bool { return kept.IsSample() && !l.has(kept.Value) })
+}
 
 func (l *Lull) hasCells(cells []cell) bool {
 	for i := range cells {

@@ -56,3 +56,25 @@ func TestEachFormOfACalmSourceIsLulled(t *testing.T) {
 		}
 	}
 }
+
+// A pause in a gateway's signs of life, as a blackout leaves, makes its values unsure for all later times.
+func TestSwitchesThatAreUnsureAreLulledToo(t *testing.T) {
+	const gateway = 7
+	d := &drawer{Rand: drawCalm(2).Rand, story: story{shape: Shape{Kind: kind, Sensors: 1, Period: second, OnChange: true}}}
+	d.send(0, Reading{Time: t0, Gateway: gateway, Mode: Follow})
+	d.send(100*ms, Reading{Time: t0 + ms, Gateway: gateway, Value: 1})
+	for at := 100 * ms; at < storyLength; at += 100 * ms {
+		if at < second || at > 8*second {
+			d.live(at, between(at-100*ms, at), gateway)
+		}
+	}
+	if share := expectLullsHideNothing(t, d, stage.Range{Low: 0, High: 3}); share < 0.5 {
+		t.Errorf("they were lulled for %.2f of the time", share)
+	}
+}
+
+func TestALullOfSwitchesHidesNoValueBeyondItsRange(t *testing.T) {
+	for seed := range uint64(50) {
+		expectLullsHideNothing(t, drawCalm(seed), stage.Range{Low: float64(seed % 2), High: float64(seed % 2)})
+	}
+}
