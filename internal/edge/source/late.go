@@ -20,8 +20,8 @@ import (
 
 const (
 	// reportPause lets a backlog's entries share a report. Every edge applies each, and looks at all tasks that it
-	// names, so more share one while the farm is behind.
-	reportPause, pauseWhileBehind = 50 * time.Millisecond, 200 * time.Millisecond
+	// names, so more share one while the farm is behind. Once that is far, all its edges together make one in farReportPause.
+	reportPause, behindReportPause, farReportPause = 50 * time.Millisecond, 200 * time.Millisecond, 100 * time.Millisecond
 	// Until a backlog has come within deepBacklog of the clock, only its start and its end are worth a report of their own.
 	// It has ended once the edge has had nothing of any for backlogsPause.
 	deepBacklog   = 5 * sample.Second
@@ -64,7 +64,7 @@ func (s *Stages) runReports(ctx context.Context) {
 		case <-seconds:
 		case <-s.reportDue:
 			if chans.Sleep(ctx, reportPause); len(s.Backlogs.Unread()) > 0 {
-				chans.Sleep(ctx, pauseWhileBehind)
+				chans.Sleep(ctx, s.pauseWhileBehind())
 			}
 		}
 		s.mu.Lock()
@@ -93,6 +93,14 @@ func (s *Stages) runReports(ctx context.Context) {
 		s.Ledger.Read(func(farm *state.State) { _, report.Heard = farm.Listening(diary, sample.At(now)) })
 		late = s.commitReport(ctx, report, number)
 	}
+}
+
+func (s *Stages) pauseWhileBehind() time.Duration {
+	table := s.table.Load()
+	if turbines, _ := s.Backlogs.Unread().FarBehind(sample.Now()); turbines == 0 || table == nil {
+		return behindReportPause
+	}
+	return min(max(time.Duration(len(table.View.Edges))*farReportPause, behindReportPause), time.Second-2*reportPause)
 }
 
 // commitReport returns what is still to be reported. If the ledger is slow, tasks are told without it.

@@ -141,7 +141,7 @@ func (a *applier) update(id records.AlertID, change func(*Alert)) {
 	}
 	after := *before
 	change(&after)
-	a.Alerts[id] = &after
+	a.replace(id, &after)
 	if !after.Trial {
 		a.Changes.Alerts = append(a.Changes.Alerts, AlertChange{Before: before, After: &after})
 	}
@@ -180,7 +180,8 @@ func (a *applier) sent(s Sent) {
 	after := before
 	if !before.AtHQ {
 		after = new(*before)
-		after.AtHQ, a.Alerts[s.Alert] = true, after
+		after.AtHQ = true
+		a.replace(s.Alert, after)
 	}
 	if before.Rev == s.Rev {
 		delete(a.Unsent, s.Alert)

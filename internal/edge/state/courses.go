@@ -289,20 +289,26 @@ func (a *applier) outdateCourses(listed []Late) {
 	for _, late := range listed {
 		all, byTurbine[late.Turbine] = all.Hull(late.Span), append(byTurbine[late.Turbine], late)
 	}
-	kindsOf := map[int]sample.Kinds{} // By watch.
+	type input struct {
+		kinds        sample.Kinds
+		usesStations bool
+	}
+	inputs := map[int]input{} // By watch.
 	for id, f := range a.Following {
 		if f.Reads.Clip(all).Empty() {
 			continue
 		}
 		alert := a.Alerts[id]
-		p, bearing := &a.Rules[alert.Watch].Plan, listed
-		if alert.Slot.Turbine != 0 && !p.UsesStations() {
+		in, isKnown := inputs[alert.Watch]
+		if !isKnown {
+			p := &a.Rules[alert.Watch].Plan
+			in = input{sample.KindsOf(p.InputKinds(plan.Key{}, len(p.Steps))...), p.UsesStations()}
+			inputs[alert.Watch] = in
+		}
+		kinds, bearing := in.kinds, listed
+		if alert.Slot.Turbine != 0 && !in.usesStations {
 			bearing = byTurbine[alert.Slot.Turbine]
 		}
-		if _, isKnown := kindsOf[alert.Watch]; !isKnown {
-			kindsOf[alert.Watch] = sample.KindsOf(p.InputKinds(plan.Key{}, len(p.Steps))...)
-		}
-		kinds := kindsOf[alert.Watch]
 		for i := range bearing {
 			if late := &bearing[i]; !f.Reads.Clip(late.Span).Empty() && kinds.Meets(late.Kinds) {
 				f.Stale = withStale(f.Stale, Stale{Index: a.Index, Span: late.Span})

@@ -121,30 +121,27 @@ func (a *applier) followDoubts() {
 	for _, d := range doubts {
 		earliest = min(earliest, d.Span.From)
 	}
-	a.scopes = cmp.Or(a.scopes, newScopes())
-	doubted, asked := map[*groups]sample.Spans{}, 0
+	all := a.lined()
+	a.lineup.doubtsChanged++
+	changed := a.lineup.doubtsChanged
 	meets := func(part scopePart) bool {
-		times, isKnown := doubted[part.groups]
-		if !isKnown {
-			times = doubtedTimes(doubts, part.turbines, part.kinds)
-			doubted[part.groups] = times
+		if part.doubtedAt != changed {
+			part.doubted, part.doubtedAt = doubtedTimes(doubts, part.turbines, part.kinds), changed
 		}
-		return times.Meets(part.span)
+		return part.doubted.Meets(part.span)
 	}
-	for _, id := range a.Order {
-		alert, is := a.Alerts[id], false
+	for i := range all {
+		alert, is := all[i].alert, false
 		switch {
 		case alert.Trial || alert.State == records.Complete:
+			all[i].scope = nil
 		case alert.ByHand != nil:
 			is = a.isInDoubt(alert, partsByHand(alert.ByHand))
 		case plan.Window(alert.Time).To > earliest:
-			is, asked = slices.ContainsFunc(a.scopes.of(a.State, id, alert), meets), asked+1
+			is = slices.ContainsFunc(a.scopeOf(&all[i]), meets)
 		}
 		if is != alert.InDoubt {
-			a.revise(id, func(alert *Alert) { alert.InDoubt = is })
+			a.revise(all[i].id, func(alert *Alert) { alert.InDoubt = is })
 		}
-	}
-	if len(a.scopes.byAlert) >= 2*asked {
-		a.scopes = nil
 	}
 }

@@ -96,7 +96,7 @@ func (a *applier) dropTrial(alert *Alert) {
 		a.doubt(alert.Slot, alert.Time)
 	}
 	a.Order = slices.DeleteFunc(a.Order, func(other records.AlertID) bool { return other == id })
-	delete(a.Alerts, id)
+	a.drop(id)
 }
 
 // takeStray commits, as withdrawn, an alert whose edge was cut off and went on with a rule that had been changed.

@@ -108,12 +108,13 @@ type lateChanges struct {
 	byTurbine map[int][]plan.Part
 	turbines  []int // Its keys.
 	hull      sample.Span
+	kinds     sample.Kinds
 	// mayBeMoved says that some of it may have been moved to its right time, or may yet be. mayYetMove says the latter.
 	mayBeMoved, mayYetMove bool
 }
 
 func (c *lateChanges) meets(part plan.Part) bool {
-	if c.hull.Clip(part.Span).Empty() {
+	if c.hull.Clip(part.Span).Empty() || !slices.ContainsFunc(part.Kinds, c.kinds.Has) {
 		return false
 	}
 	fewest := c.turbines
@@ -154,6 +155,7 @@ func (a *applier) noteChanges(snapshot string, again cut.Want) {
 		c.turbines = append(c.turbines, turbine)
 	}
 	c.byTurbine[turbine], c.hull = append(c.byTurbine[turbine], again.Part), c.hull.Hull(again.Span)
+	c.kinds = c.kinds.Or(sample.KindsOf(again.Kinds...))
 	c.mayBeMoved, c.mayYetMove = c.mayBeMoved || mayBeMoved, c.mayYetMove || mayYetMove
 }
 
@@ -173,8 +175,8 @@ func (a *applier) outdateUnfinished() {
 	if len(a.lateChanges) == 0 {
 		return
 	}
-	for _, id := range a.Order {
-		alert := a.Alerts[id]
+	for i, all := 0, a.lined(); i < len(all); i++ {
+		id, alert := all[i].id, all[i].alert
 		late := a.lateChanges[alert.Snapshot]
 		if late == nil || alert.ByHand != nil && a.logic < Logic5 || alert.State == records.Complete && !late.mayBeMoved {
 			continue

@@ -68,7 +68,7 @@ func (a *applier) pruneAlerts() {
 			return false
 		}
 		count--
-		delete(a.Alerts, id)
+		a.drop(id)
 		delete(a.Following, id)
 		a.Forgotten[id] = a.Index
 		a.ForgotThrough = max(a.ForgotThrough, alert.Cleared)

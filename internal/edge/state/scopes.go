@@ -8,13 +8,7 @@ import (
 	"github.com/windsnap/windsnap/internal/snapshot/records"
 )
 
-// scopes remembers what partsOf has said. While a backlog comes in, nearly every report changes the doubts, and asks of each
-// unfinished alert again. It is no part of the state: an edge without it decides the same.
-type scopes struct {
-	byAlert map[records.AlertID]*scope
-	groups  map[string]*groups
-}
-
+// scope is what partsOf has said of an alert.
 type scope struct {
 	// It holds while these are the alert's.
 	of      pictureKey
@@ -33,36 +27,36 @@ type scopePart struct {
 type groups struct {
 	turbines []int
 	kinds    sample.Kinds
+	// doubted is the times at which any of them is in doubt, as of when the lineup's doubtsChanged was doubtedAt.
+	doubted   sample.Spans
+	doubtedAt int
 }
 
-func newScopes() *scopes {
-	return &scopes{byAlert: map[records.AlertID]*scope{}, groups: map[string]*groups{}}
-}
-
-// of returns the parts of an alert's picture.
-func (all *scopes) of(s *State, id records.AlertID, alert *Alert) []scopePart {
+// scopeOf returns the parts of an alert's picture.
+func (s *State) scopeOf(one *lined) []scopePart {
+	alert := one.alert
 	rule, cat := s.RuleOf(alert.Watch)
 	of := pictureKey{watch: alert.Watch, key: alert.Key, time: alert.Time, dataFrom: alert.DataFrom, lead: alert.Lead}
-	if known := all.byAlert[id]; known != nil && known.of == of && known.rule == rule && known.catalog == cat {
+	if known := one.scope; known != nil && known.rule == rule && known.catalog == cat && known.of == of {
 		return known.parts
 	}
 	fresh := &scope{of: of, rule: rule, catalog: cat}
 	parts, _ := s.partsOf(alert, alert.Lead)
 	for _, part := range parts {
-		fresh.parts = append(fresh.parts, scopePart{all.groupsOf(part.Turbines, sample.KindsOf(part.Kinds...)), part.Span})
+		fresh.parts = append(fresh.parts, scopePart{s.lineup.groupsOf(part.Turbines, sample.KindsOf(part.Kinds...)), part.Span})
 	}
-	all.byAlert[id] = fresh
+	one.scope = fresh
 	return fresh.parts
 }
 
-func (all *scopes) groupsOf(turbines []int, kinds sample.Kinds) *groups {
+func (all *lineup) groupsOf(turbines []int, kinds sample.Kinds) *groups {
 	name := binary.AppendUvarint(make([]byte, 0, 256), uint64(len(turbines)))
 	for _, turbine := range turbines {
 		name = binary.AppendUvarint(name, uint64(turbine))
 	}
 	name = append(name, kinds...)
 	if all.groups[string(name)] == nil {
-		all.groups[string(name)] = &groups{turbines, kinds}
+		all.groups[string(name)] = &groups{turbines: turbines, kinds: kinds}
 	}
 	return all.groups[string(name)]
 }

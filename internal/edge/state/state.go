@@ -135,7 +135,7 @@ type State struct {
 
 	duties func() map[Share]*Duty
 	news   News // Of Unsent.
-	scopes *scopes
+	lineup *lineup
 }
 
 // New returns the state of a farm to which nothing has happened.

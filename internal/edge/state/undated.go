@@ -142,9 +142,8 @@ func (a *applier) noteUndated(reported []Undated) {
 
 // rejudgeWithout has the alerts judged again that had given up waiting for some spans.
 func (a *applier) rejudgeWithout(skips map[records.Skip]bool) {
-	for _, id := range a.Order {
-		alert := a.Alerts[id]
-		if alert.Standing == records.Confirmed && slices.ContainsFunc(alert.Without, func(skip records.Skip) bool { return skips[skip] }) {
+	for i, all := 0, a.lined(); i < len(all); i++ {
+		if alert := all[i].alert; len(alert.Without) > 0 && alert.Standing == records.Confirmed && slices.ContainsFunc(alert.Without, func(skip records.Skip) bool { return skips[skip] }) {
 			a.doubt(alert.Slot, alert.Time)
 		}
 	}
