@@ -1,9 +1,14 @@
 package keep_test
 
 import (
+	"context"
+	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
+	"github.com/windsnap/windsnap/internal/edge/log"
+	"github.com/windsnap/windsnap/internal/edge/sched"
 	"github.com/windsnap/windsnap/internal/sample"
 )
 
@@ -111,5 +116,61 @@ func TestALiveFirstGatewayGetsToItsBacklogWheneverItHasTimeForThat(t *testing.T)
 				})
 			}
 		}
+	}
+}
+
+// fillWithThePast gives an edge work on the past that has no end. An entry then takes up to slowest there, by how much of the processor that work has just had.
+func (f *farm) fillWithThePast(edge string, slowest time.Duration) (worked *atomic.Int64, end func()) {
+	const slice, slices = 5 * time.Millisecond, 20
+	m, scheduler := f.machines[edge], sched.New(1, nil)
+	ctx, cancel := context.WithCancel(sched.With(f.t.Context(), scheduler))
+	var lately atomic.Int64
+	worked = new(atomic.Int64)
+	m.Keeper.Scheduler, m.Arrived = scheduler, func(*log.Entry) { time.Sleep(slowest * time.Duration(lately.Load()) / slices) }
+	var work sync.WaitGroup
+	work.Go(func() {
+		for ctx.Err() == nil {
+			sched.Do(ctx, func() { time.Sleep(slice) })
+			worked.Add(int64(slice))
+			lately.Add(1)
+			time.AfterFunc(slices*slice, func() { lately.Add(-1) })
+		}
+	})
+	return worked, func() {
+		cancel()
+		work.Wait()
+	}
+}
+
+func TestWorkOnThePastKeepsNoLiveFirstGatewayFromItsBacklog(t *testing.T) {
+	const every = 100 * sample.Millisecond
+	for _, outage := range []sample.Time{0, 6 * sample.Second, sample.Minute} {
+		story(t, func(f *farm) {
+			worked, end := f.fillWithThePast("a", 130*time.Millisecond)
+			defer end()
+			time.Sleep(time.Second)
+			back := sample.Now()
+			kept, length := back-outage, 20*sample.Second+outage/2
+			for sent := back - every; sample.Now() < back+length; {
+				through := sample.Now() - (sample.Now()-back)%every
+				switch {
+				case through > sent:
+					sent = through
+				case kept >= back:
+					time.Sleep(time.Until((sent + every).UTC()))
+					continue
+				default:
+					kept += 500 * sample.Millisecond
+					through = kept
+				}
+				e := fieldEntry(1, sample.Now()-through)
+				e.Span.From = through - 500*sample.Millisecond
+				<-f.keepField(e)
+			}
+			share := float64(worked.Load()) / float64(length)
+			if kept < back || outage == 0 && share < 0.9 {
+				t.Errorf("it still has %v s of %v to send, and the past has had %.2f of the processor", (back - kept).Seconds(), outage.Seconds(), share)
+			}
+		})
 	}
 }

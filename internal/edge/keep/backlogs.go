@@ -39,21 +39,22 @@ func (b *backlogs) gains(lane laneID, e *log.Entry) bool {
 }
 
 // A gateway that sends live samples first gets to its backlog only while it waits for no answer, and until then nothing shows that it has one.
-// So every gateway is answered at once now and then. One that uses the time for old samples goes on being answered so.
+// So now and then, at the same time on all edges, every gateway is answered at once, and one that is waiting has a processor.
+// One that uses that chance for old samples keeps both for as long as those gain on the clock.
 
 const (
-	// All have that chance for chanceLasts in each chanceEvery, and so has one that is back after leastAway.
-	chanceEvery, chanceLasts, leastAway = 10 * sample.Second, 300 * sample.Millisecond, 5 * sample.Second
+	// That chance is for chanceLasts in each chanceEvery. One that is back after leastAway is answered at once too.
+	chanceEvery, chanceLasts, leastAway = 10 * sample.Second, 500 * sample.Millisecond, 5 * sample.Second
 	hurriedFor                          = 3 * sample.Second
 )
 
-// hurry is when a lane's field gateways last sent anything, and until when they are answered at once.
-type hurry struct{ heard, until sample.Time }
+// hurry is when a lane's field gateways last sent anything, and anything old. They are answered at once until some time, and have a processor until another.
+type hurry struct{ heard, heardOld, until, keepsUntil sample.Time }
 
-// mayWaitBehind takes an entry, and reports whether a backlog may be waiting for its answer.
-func (b *backlogs) mayWaitBehind(lane laneID, e *log.Entry) bool {
-	if !isFromField(e) {
-		return false
+// mayWaitBehind takes an entry, and whether that gains. It reports whether a backlog may be waiting for its answer, and whether that is worth a processor.
+func (b *backlogs) mayWaitBehind(lane laneID, e *log.Entry, p patience, gains bool) (may, needsProcessor bool) {
+	if !isFromField(e) || p == unawaited {
+		return false, false
 	}
 	b.mu.Lock()
 	defer b.mu.Unlock()
@@ -61,9 +62,17 @@ func (b *backlogs) mayWaitBehind(lane laneID, e *log.Entry) bool {
 		b.hurries = map[laneID]hurry{}
 	}
 	h, isKnown := b.hurries[lane]
-	if isKnown && e.Arrived-h.heard > leastAway || e.Flags == 0 && e.Arrived-e.Span.To > longestLive {
+	isOld := e.Flags == 0 && e.Arrived-e.Span.To > longestLive
+	if isOld || isKnown && e.Arrived-h.heard > leastAway {
 		h.until = e.Arrived + hurriedFor
 	}
-	b.hurries[lane] = hurry{e.Arrived, h.until}
-	return e.Arrived < h.until || e.Arrived%chanceEvery < chanceLasts
+	if isOld && (gains || e.Arrived-h.heardOld > hurriedFor) {
+		h.keepsUntil = h.until
+	}
+	if h.heard = e.Arrived; isOld {
+		h.heardOld = e.Arrived
+	}
+	b.hurries[lane] = h
+	hasChance := e.Arrived%chanceEvery < chanceLasts
+	return e.Arrived < h.until || hasChance, e.Arrived < h.keepsUntil || hasChance && p == eager
 }

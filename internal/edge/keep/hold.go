@@ -103,10 +103,12 @@ func (k *Keeper) hold(e *log.Entry, from sender, copyOf *origin, p patience) boo
 		return false
 	}
 	lane := laneID{e.Turbine, laneOf(table, e).Kinds}
-	if k.backlogs.gains(lane, e) {
+	gains := k.backlogs.gains(lane, e)
+	mayWait, needsProcessor := k.backlogs.mayWaitBehind(lane, e, p, gains)
+	if gains || needsProcessor {
 		k.Scheduler.Reserve(lane)
 	}
-	if p != unawaited && k.backlogs.mayWaitBehind(lane, e) {
+	if mayWait {
 		pace = mesh.Now
 	}
 	if e.Flags&log.Carry != 0 && from.edge != k.Self && !isFromPrimary(laneOf(table, e), copyOf) {

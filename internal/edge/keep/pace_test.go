@@ -16,10 +16,20 @@ func (f *farm) sendField(turbine int, age sample.Time) <-chan time.Time {
 }
 
 func (f *farm) sendFieldAs(turbine int, age sample.Time, unawaited bool) <-chan time.Time {
-	at, answered := sample.Now()-age, make(chan time.Time, 1)
-	e := log.Entry{Turbine: turbine, Form: log.Field, Arrived: at + age, Span: sample.Span{From: at - 1, To: at}, Kinds: sample.KindsOf(edgetest.NacelleTemp)}
+	e := fieldEntry(turbine, age)
 	e.Unawaited = unawaited
+	return f.keepField(e)
+}
+
+func fieldEntry(turbine int, age sample.Time) log.Entry {
+	at := sample.Now() - age
+	e := log.Entry{Turbine: turbine, Form: log.Field, Arrived: at + age, Span: sample.Span{From: at - 1, To: at}, Kinds: sample.KindsOf(edgetest.NacelleTemp)}
 	e.Data = log.AppendSection(nil, edgetest.NacelleTemp, series.AppendReadings(nil, []series.Reading{{Time: at}}))
+	return e
+}
+
+func (f *farm) keepField(e log.Entry) <-chan time.Time {
+	answered := make(chan time.Time, 1)
 	if err := f.machines["c"].Keeper.Keep(f.t.Context(), e, func() { answered <- time.Now() }); err != nil {
 		f.t.Fatal(err)
 	}
