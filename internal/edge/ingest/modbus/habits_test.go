@@ -19,6 +19,7 @@ type moody struct {
 	saysBusy       bool          // Instead, to one that comes too soon.
 	mute           uint16        // Unless zero, a register that it never gives.
 	drops          atomic.Int32  // How many of its next requests for the register 100 are lost.
+	busy           atomic.Int32  // To how many of its next requests it says that it is busy, if they follow an answer at once.
 	// isShared says that an answer on any connection counts, and answeredAt is the last.
 	isShared   bool
 	answeredAt atomic.Int64
@@ -38,7 +39,7 @@ func (c *moodyConnection) ReadRegisters(first, count uint16, _ modbus.RegType) (
 		last := c.answeredAt.Load()
 		isHasty = time.Duration(now-last) < c.needs || !c.answeredAt.CompareAndSwap(last, now)
 	}
-	if time.Sleep(time.Millisecond); isHasty && c.saysBusy {
+	if time.Sleep(time.Millisecond); isHasty && c.saysBusy || time.Since(c.answered) < leastPause/2 && c.busy.Load() > 0 && c.busy.Add(-1) >= 0 {
 		return nil, modbus.ErrServerDeviceBusy
 	}
 	if isHasty || time.Since(c.opened) < c.wakesIn || c.mute != 0 && first == c.mute || first == 100 && c.drops.Load() > 0 && c.drops.Add(-1) >= 0 {
@@ -118,6 +119,16 @@ func TestALostRequestSlowsNoDeviceDown(t *testing.T) {
 			}
 		})
 	}
+}
+
+func TestADeviceThatWasBusyAtFirstIsNotSlowedForGood(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		d := new(moody)
+		d.busy.Store(2)
+		if count, g := samplesIn10s(d.connect(t, "100"), 30*time.Second); count < 3950 || g.Lacks != nil {
+			t.Errorf("%d of 4000 samples, and %+v", count, g)
+		}
+	})
 }
 
 // aheadLine notes the messages that have readings beyond their reach.

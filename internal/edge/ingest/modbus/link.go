@@ -68,10 +68,16 @@ func (l *link) close() {
 
 // read fails with a refusal, a break, or why there is no connection. It asks again if the request may only have come too soon.
 func (l *link) read(ctx context.Context, b *block) ([]uint16, error) {
+	if l.pacing == nil { // The prober's link may not look at a block's state, which is the poller's.
+		l.rest(ctx, b)
+		return l.ask(ctx, b)
+	}
+	l.pacing.mayRetry(&l.habits)
 	after := l.rest(ctx, b)
 	words, err := l.ask(ctx, b)
-	if l.pacing == nil { // The prober's link may not look at a block's state, which is the poller's.
-		return words, err
+	if l.pacing.needsPause(&l.habits, err, after) {
+		after = l.rest(ctx, b)
+		words, err = l.ask(ctx, b)
 	}
 	isWorthIt := b.refusedSince == 0 || errors.Is(err, modbus.ErrServerDeviceBusy) // Else it means another long wait.
 	switch {
@@ -79,8 +85,9 @@ func (l *link) read(ctx context.Context, b *block) ([]uint16, error) {
 		if !chans.Sleep(ctx, longestPause-time.Since(l.answeredAt)) {
 			break
 		}
+		how := err
 		if words, err = l.ask(ctx, b); err == nil {
-			l.pacing.slowDown(&l.habits, after)
+			l.pacing.slowDown(&l.habits, how, after)
 		}
 	case l.pause > 0 && isWorthIt && b.hasAnswered: // It may have followed an answer to another edge.
 		for tries := 0; tries < mostSidesteps && isPassedOver(err) && ctx.Err() == nil; tries++ {
