@@ -124,6 +124,9 @@ func (f *Feed) addPart(e *log.Entry, sections []byte) (behind bool) {
 	}
 	if behind = f.addUnsteady(part{e, sections}.entry(), false); behind {
 		f.unsettled = f.through
+		if !g.shape.OnChange && e.Flags == 0 && hasPolls(e, g.shape.Kind) { // An edge writes those only if the farm lacks them.
+			f.confined = Reach(g.shape, e)
+		}
 	}
 	return behind
 }

@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	"github.com/windsnap/windsnap/internal/edge/lastvalue"
+	"github.com/windsnap/windsnap/internal/edge/log"
 	"github.com/windsnap/windsnap/internal/sample"
 )
 
@@ -26,6 +27,14 @@ func (r *Reading) polledIn() int {
 	return (int(r.Session) + SessionsInAView - 1) / SessionsInAView
 }
 
+// hasPolls reports whether an entry's samples of a kind are polled.
+func hasPolls(e *log.Entry, kind sample.KindID) bool {
+	for r := range readingsOf(e, kind) {
+		return r.Mode == Polled
+	}
+	return false
+}
+
 // agrees reports whether two samples differ only in their times.
 func (r *Reading) agrees(other *Reading) bool {
 	return r.says() == other.says() && r.status() == other.status()
@@ -33,7 +42,8 @@ func (r *Reading) agrees(other *Reading) bool {
 
 // add appends a sample that has yet to be settled.
 func (s *sensor) add(l logged) {
-	s.hasRivals = s.hasRivals || len(s.kept) > 0 && s.kept[0].Session != l.Session
+	hasSlot := l.Mode == Polled && 0 < s.period && s.period <= sample.Second // Every edge gives it the same time.
+	s.hasRivals = s.hasRivals || len(s.kept) > 0 && s.kept[0].Session != l.Session && !hasSlot
 	s.kept = append(s.kept, l)
 }
 

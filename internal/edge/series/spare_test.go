@@ -75,3 +75,33 @@ func drawRivals(seed uint64) *drawer {
 	slices.SortStableFunc(d.entries, func(a, b log.Entry) int { return int(a.Arrived - b.Arrived) })
 	return d
 }
+
+// Each poll that a standby makes up for would otherwise be sifted, at the cost of reading seconds of them.
+func TestAnotherEdgesPollIsLateOnlyBehindTheFrontierAndNeedsNoSifting(t *testing.T) {
+	s := &story{shape: tenHertz}
+	feed := NewFeed(s.shape, nil, t0)
+	poll := func(slot, arrived sample.Time, session uint16) (isBehind bool) {
+		return feed.Add(s.send(arrived, Reading{Time: t0 + slot*100*ms, Value: 1, Mode: Polled, Session: session}))
+	}
+	for slot := sample.Time(1); slot < 100; slot++ {
+		now := slot*100*ms + 5*ms
+		if slot%20 != 0 {
+			poll(slot, now, 1)
+		}
+		switch slot {
+		case 23, 43:
+			if poll(slot-3, now, 2) {
+				t.Errorf("the frontier has waited for poll %d, which counts as late", slot-3)
+			}
+		case 70:
+			before := slices.Clone(s.entries)
+			if !poll(60, now, 2) || feed.Confined().Empty() {
+				t.Fatalf("a late poll is confined to %v", feed.Confined())
+			}
+			for _, same := range (sample.Spans{feed.Confined()}).Holes(between(0, now)) {
+				expectSame(t, samplesAndHoles(s.entries, s.shape, same), samplesAndHoles(before, s.shape, same))
+			}
+		}
+		feed.Take(t0+now, true)
+	}
+}
