@@ -4,6 +4,8 @@ import (
 	"cmp"
 	"slices"
 
+	"github.com/windsnap/windsnap/internal/catalog"
+	"github.com/windsnap/windsnap/internal/edge/state"
 	"github.com/windsnap/windsnap/internal/sample"
 )
 
@@ -105,6 +107,29 @@ func (r *reader) rivals(now sample.Time) rivals {
 		add(rankOf(table.Self, 1+len(all.outdated[r.ID])), s, now)
 	}
 	return v
+}
+
+// lead is for polls, of which the later view's stands. Edges that are parted poll in one view until the farm has dropped some.
+// So an edge that hears most others, but not all, polls as in the next view, and one that doesn't as in the last.
+func (r *reader) lead() int {
+	if r.Protocol != catalog.Modbus || r.isPast {
+		return 0
+	}
+	table, isHealthy, now := r.all.Table(), r.all.Inputs.Sink.Healthy(), sample.Now()
+	r.all.mu.Lock()
+	defer r.all.mu.Unlock()
+	heard, lead := 0, 0
+	for edge, member := range table.View.Edges {
+		if p := r.all.peers[edge]; edge == table.Self || p != nil && now-p.asked <= inHandFor {
+			heard++
+		} else if member.Role != state.Down {
+			lead = 1
+		}
+	}
+	if !isHealthy || 2*heard <= len(table.View.Edges) {
+		return -1
+	}
+	return lead
 }
 
 // add takes another reader's status, which goes by the same places if it is alike.

@@ -32,6 +32,8 @@ type batch struct {
 	// session and catalog are those of its samples.
 	session uint16
 	catalog uint32
+	// lead is by how many views those rank above their messages' own.
+	lead int
 	// opensView says that it is this edge's first takeover in the farm's view. After a restart of the farm, every value must be reported again.
 	opensView bool
 	// came, unless zero, is when this edge got the readings of its next write.
@@ -49,7 +51,8 @@ type batch struct {
 
 // newBatch takes the newest message that it will have.
 func (r *reader) newBatch(ctx context.Context, m *held) *batch {
-	b := &batch{reader: r, ctx: ctx, place: r.place, came: m.read, confirms: m.Confirms, session: r.sessionIn(m.epoch), catalog: r.version.Load()}
+	b := &batch{reader: r, ctx: ctx, place: r.place, came: m.read, confirms: m.Confirms, lead: r.lead(), catalog: r.version.Load()}
+	b.session = b.sessionIn(m.epoch)
 	b.checkClock(m)
 	return b
 }
@@ -57,14 +60,14 @@ func (r *reader) newBatch(ctx context.Context, m *held) *batch {
 // sessionIn is this edge's own, and is higher in a later view. So where two edges have written one value, the sample that stands is
 // nearly always the one that the farm has judged already. The other way round costs only judging it again.
 // An outdated reader has another, or its samples among its successor's would look like a clock's step back.
-func (r *reader) sessionIn(epoch uint64) uint16 {
+func (b *batch) sessionIn(epoch uint64) uint16 {
 	const each, views = series.SessionsInAView, 1023
-	table := r.all.Table()
+	table := b.all.Table()
 	own := max(0, slices.Index(table.Edges(), table.Self))
-	if r.outdatedAt != 0 || r.isDropped {
+	if b.outdatedAt != 0 || b.isDropped {
 		own += each / 2
 	}
-	return uint16(1 + int(epoch%views)*each + own%each)
+	return uint16(1 + min(max(int(epoch%views)+b.lead, 0), views-1)*each + own%each)
 }
 
 // hasRoom begins a write if need be, and reports whether that could be done.
