@@ -42,13 +42,14 @@ func (e *Edge) newReaders() *direct.Readers {
 		yield = runtime.Gosched
 	}
 	return direct.New(direct.Options{
-		Ledger:    e,
-		FS:        e.opts.FS,
-		Spool:     e.opts.FS.PathJoin(e.opts.Settings.Data, datadir.Spool),
-		Table:     e.table.Load,
-		Protocols: protocols,
-		Cores:     e.opts.Cores,
-		Yield:     yield,
+		Ledger:        e,
+		FS:            e.opts.FS,
+		Spool:         e.opts.FS.PathJoin(e.opts.Settings.Data, datadir.Spool),
+		Table:         e.table.Load,
+		Protocols:     protocols,
+		Cores:         e.opts.Cores,
+		Yield:         yield,
+		IsClockFarOff: e.mesh.IsClockFarOff,
 		Ask: func(ctx context.Context, edge string) (map[direct.ID]direct.Status, error) {
 			return statuses.Call(ctx, edge, struct{}{})
 		},

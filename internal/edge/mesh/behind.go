@@ -16,6 +16,8 @@ const aheadAfter = 15
 type ownClock struct {
 	wall       func() sample.Time
 	aheadBeats atomic.Int32
+	// agreedStep is how far it had been set on when it last did not seem ahead.
+	agreedStep atomic.Int64
 }
 
 // stepped returns how far the wall clock has been set on since the mesh began.
@@ -43,6 +45,7 @@ func (m *Mesh) clockErrors() (least, most sample.Time) {
 
 // watchClock is for Run to call at each beat. Over slow trips nothing shows that a clock is ahead.
 func (m *Mesh) watchClock() {
+	stepped := m.stepped()
 	isAhead := m.clockError() > presence.ClockLimit
 	for _, p := range *m.peers.Load() {
 		isAhead = isAhead && (!p.reachable.Load() || p.trips.length(m.uptime(), true) < time.Second)
@@ -51,6 +54,7 @@ func (m *Mesh) watchClock() {
 		m.clock.aheadBeats.Add(1)
 	} else {
 		m.clock.aheadBeats.Store(0)
+		m.clock.agreedStep.Store(int64(stepped))
 	}
 }
 
@@ -68,6 +72,13 @@ func (m *Mesh) FarAhead() sample.Time {
 		return 0
 	}
 	return max(0, m.clockError())
+}
+
+// IsClockFarOff reports whether it is over presence.ClockLimit from those, either way. After a step that shows at once.
+func (m *Mesh) IsClockFarOff() bool {
+	off := m.clockError()
+	isProved := m.FarAhead() > 0 || m.stepped()-sample.Time(m.clock.agreedStep.Load()) > sample.Second
+	return off < -presence.ClockLimit || off > presence.ClockLimit && isProved
 }
 
 // FarmTime returns the present by most edges in reach, or the earlier if they are evenly split.

@@ -117,3 +117,20 @@ func TestTheTimeOfAFarmOfTwoIsTheEarlier(t *testing.T) {
 		}
 	})
 }
+
+func TestAClockIsFarOffFromTheMomentThatItIsSet(t *testing.T) {
+	for by, want := range map[sample.Time]bool{30 * sample.Second: true, -30 * sample.Second: true, 3 * sample.Second: false} {
+		withClocks(t, []sample.Time{0, 0}, func(m *Mesh, _ *memnet.Host, setAhead func(sample.Time)) {
+			setAhead(by)
+			for range 30 {
+				if m.IsClockFarOff() != want {
+					t.Fatalf("it misjudges a step of %v s", by.Seconds())
+				}
+				time.Sleep(Beat)
+			}
+			if setAhead(0); m.IsClockFarOff() {
+				t.Error("it is still far off once it is put right")
+			}
+		})
+	}
+}

@@ -2,7 +2,9 @@ package direct
 
 import (
 	"context"
+	"log/slog"
 	"strings"
+	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -91,4 +93,34 @@ func TestAValueIsUnknownJustWhereAServerWithAWrongClockWasNotRead(t *testing.T) 
 			})
 		}
 	}
+}
+
+func TestAnEdgeWhoseClockIsFarOffDatesNoPoll(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		ctx, hangUp := context.WithCancel(t.Context())
+		defer hangUp()
+		var isFarOff atomic.Bool
+		line := &connection{ctx: ctx, log: slog.New(slog.DiscardHandler), inbox: make(chan *received, 1000), isClockFarOff: isFarOff.Load}
+		line.epoch, line.record = func() uint64 { return 0 }, func(*received) {}
+		line.fitting.Store(new(fitting))
+		go line.run(func(ctx context.Context, _ *Device, line Line) error {
+			for chans.Sleep(ctx, time.Duration(step)) {
+				line.Deliver(Message{Span: sample.Span{From: sample.Now() - step, To: sample.Now()}})
+			}
+			return ctx.Err()
+		})
+		for _, is := range []bool{false, true, false} {
+			isFarOff.Store(is)
+			time.Sleep(10*time.Second + time.Millisecond)
+			polls := 0
+			for len(line.inbox) > 0 {
+				if !(<-line.inbox).isEnd {
+					polls++
+				}
+			}
+			if is != (polls == 0) || is != line.hasProblem() {
+				t.Errorf("far off: %v. It has %d messages, and the problem %q", is, polls, line.problem)
+			}
+		}
+	})
 }

@@ -1,7 +1,9 @@
 package direct
 
 import (
+	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"log/slog"
 	"sync"
@@ -65,6 +67,9 @@ type connection struct {
 	rooms         chan []Reading // Of messages that have been let go.
 	// hasClock says that the device dates its messages itself.
 	hasClock bool
+	// Otherwise this edge does, and gives up a connection while its own clock is far off. isClockFarOff may be nil.
+	isClockFarOff func() bool
+	giveUp        context.CancelCauseFunc
 	// fitting is its reader's latest.
 	fitting atomic.Pointer[fitting]
 
@@ -115,10 +120,27 @@ func (c *connection) once(protocol Protocol) (err error) {
 	c.mu.Lock()
 	c.reads = reads
 	c.mu.Unlock()
-	return protocol(c.ctx, reads.device, c)
+	if c.cannotDate() {
+		return errClockFarOff
+	}
+	ctx, giveUp := context.WithCancelCause(c.ctx)
+	defer giveUp(nil)
+	c.giveUp = giveUp
+	err = protocol(ctx, reads.device, c)
+	return cmp.Or(context.Cause(ctx), err)
+}
+
+var errClockFarOff = errors.New("this edge's clock is far from the other edges', so it can't date the answers")
+
+func (c *connection) cannotDate() bool {
+	return !c.hasClock && c.isClockFarOff != nil && c.isClockFarOff()
 }
 
 func (c *connection) Deliver(m Message) {
+	if c.cannotDate() {
+		c.giveUp(errClockFarOff)
+		return
+	}
 	epoch := c.epoch()
 	now := sample.Now()
 	c.mu.Lock()

@@ -104,6 +104,7 @@ func newReader(ctx context.Context, all *Readers, d *Device) *reader {
 	r.line = &connection{inbox: make(chan *received, 16), taken: make(chan struct{}, 1), rooms: make(chan []Reading, 8), heard: sample.Now(), log: all.Inputs.Log.With("turbine", d.Turbine, "address", d.Address.String())}
 	r.attended.Store(int64(sample.Now()))
 	r.line.load, r.line.hasClock = &all.load, d.Protocol == catalog.OPCUA
+	r.line.isClockFarOff = all.IsClockFarOff
 	r.line.fitting.Store(newFitting(d, change{}))
 	r.line.record = func(m *received) {
 		m.catalog = r.version.Load()

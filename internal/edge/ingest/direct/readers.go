@@ -35,6 +35,8 @@ type Options struct {
 	// Cores is how many processors the edge has. Yield, if set, returns once the work that waits for one has had a turn.
 	Cores int
 	Yield func()
+	// IsClockFarOff, if set, reports whether the other edges' clocks show that.
+	IsClockFarOff func() bool
 	// Ask returns another edge's Statuses.
 	Ask func(ctx context.Context, edge string) (map[ID]Status, error)
 }
