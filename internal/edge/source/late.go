@@ -20,7 +20,7 @@ import (
 
 const (
 	// reportPause lets a backlog's entries share a report. Every edge applies each, and looks at all tasks that it
-	// names, so more share one while the farm is behind. Once that is far, all its edges together make one in farReportPause.
+	// names, so more share one while the farm is behind. Once that is far, it waits farReportPause for each other edge.
 	reportPause, behindReportPause, farReportPause = 50 * time.Millisecond, 200 * time.Millisecond, 100 * time.Millisecond
 	// Until a backlog has come within deepBacklog of the clock, only its start and its end are worth a report of their own.
 	// It has ended once the edge has had nothing of any for backlogsPause.
@@ -100,7 +100,7 @@ func (s *Stages) pauseWhileBehind() time.Duration {
 	if turbines, _ := s.Backlogs.Unread().FarBehind(sample.Now()); turbines == 0 || table == nil {
 		return behindReportPause
 	}
-	return min(max(time.Duration(len(table.View.Edges))*farReportPause, behindReportPause), time.Second-2*reportPause)
+	return min(max(time.Duration(len(table.View.Edges)-1)*farReportPause, behindReportPause), time.Second-2*reportPause)
 }
 
 // commitReport returns what is still to be reported. If the ledger is slow, tasks are told without it.
