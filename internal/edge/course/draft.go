@@ -1,6 +1,8 @@
 package course
 
 import (
+	"cmp"
+
 	"github.com/windsnap/windsnap/internal/edge/series"
 	"github.com/windsnap/windsnap/internal/edge/state"
 	"github.com/windsnap/windsnap/internal/rule/plan"
@@ -24,9 +26,12 @@ type draft struct {
 	old   records.Curve
 
 	onset sample.Time
+	// lacksOnset says that the farm has never had all the input that would show one.
+	lacksOnset bool
+
 	span  sample.Span  // What it will cover, if its input has come that far.
 	again sample.Spans // The whole steps of old that are read afresh.
-	todo  sample.Spans // Those, and what is new.
+	todo  sample.Spans // Those, and what is new. While the onset is read, it is leadUp.
 
 	fresh        steps
 	members      map[int]records.TestedValue // The last value of each.
@@ -42,6 +47,7 @@ func newDraft(id records.AlertID, alert *state.Alert, was state.Following, cond 
 	if alert.Course != nil {
 		d.old = alert.Course.Curve
 	}
+	d.lacksOnset = was.ReadAt == 0 || d.old.Unread.Meets(sample.Span{To: d.old.Span.From})
 	if d.onset = d.old.Onset; d.isSilence() {
 		d.onset = alert.SilentSince
 	}
@@ -62,10 +68,20 @@ func (d *draft) outdated() (spans sample.Spans) {
 	return spans.Union(d.was.Away)
 }
 
+// leadUp is the input that the onset rests on.
+func (d *draft) leadUp() sample.Span {
+	return sample.Span{From: d.alert.Time - d.WarmUp(), To: d.alert.Time}
+}
+
 // needsOnset reports whether that must be read.
 func (d *draft) needsOnset() bool {
-	before := sample.Span{From: d.was.Reads.From, To: d.alert.Time}
-	return !d.isSilence() && (d.was.ReadAt == 0 || d.outdated().Meets(before))
+	return !d.isSilence() && (d.was.ReadAt == 0 || d.outdated().Meets(d.leadUp()))
+}
+
+// takeOnset takes the one that leadUp has shown, or zero. The log may have dropped that of an earlier reading.
+func (d *draft) takeOnset(read sample.Time) {
+	d.onset = cmp.Or(read, d.onset)
+	d.lacksOnset, d.unread = d.lacksOnset && d.onset == 0 && len(d.unread) > 0, nil
 }
 
 // plan works out what to read, once the onset is known.
@@ -180,7 +196,11 @@ func (d *draft) finish(reached sample.Time, seen uint64) (state.ReadCurve, bool)
 		c.Latest = old
 	}
 	hadRead := d.old.Unread.Holes(d.old.Span)
-	c.Unread = fewer(d.old.Unread.Minus(d.todo).Union(d.unread.Minus(hadRead)).Union(d.untested()).Clip(c.Span))
+	c.Unread = d.old.Unread.Minus(d.todo).Union(d.unread.Minus(hadRead)).Union(d.untested()).Clip(c.Span)
+	if d.lacksOnset {
+		c.Unread = c.Unread.Add(sample.Span{From: c.Span.From - d.Patience(d.severity), To: c.Span.From})
+	}
+	c.Unread = fewer(c.Unread)
 	return read, true
 }
 

@@ -162,7 +162,8 @@ func (f *Follower) findOnsets(ctx context.Context, j *job) (ready []*draft) {
 	var spans sample.Spans
 	for _, d := range j.drafts {
 		if d.needsOnset() {
-			needy, spans = append(needy, d), spans.Add(sample.Span{From: d.alert.Time - j.cond.WarmUp(), To: d.alert.Time})
+			d.todo = sample.Spans{d.leadUp()}
+			needy, spans = append(needy, d), spans.Add(d.leadUp())
 		} else {
 			ready = append(ready, d)
 		}
@@ -175,7 +176,7 @@ func (f *Follower) findOnsets(ctx context.Context, j *job) (ready []*draft) {
 			for ; len(left) > 0 && left[0].alert.Time <= fed; left = left[1:] {
 				d := left[0]
 				trace.Advance(d.alert.Time)
-				d.onset = cmp.Or(trace.Onset(d.alert.Key, d.severity), d.onset) // The log may have dropped it since.
+				d.takeOnset(trace.Onset(d.alert.Key, d.severity))
 				ready = append(ready, d)
 			}
 		})

@@ -182,3 +182,32 @@ func TestWhatWasReadOutlastsTheLog(t *testing.T) {
 		}
 	})
 }
+
+func TestAnOnsetThatIsOutOfReachIsSaidAndReadLater(t *testing.T) {
+	spike := func(at sample.Time) float64 { return map[bool]float64{true: 900, false: hill(at)}[at == 105*second] }
+	for _, until := range []sample.Time{120 * second, 170 * second} {
+		withRig(t, "alert if above 30 for 1 min", 161*second, spike, func(r *rig) {
+			r.lost = series.Hole{Span: r.span(90*second, until), Reason: records.EdgesAway, Open: true}
+			for _, at := range []sample.Time{200 * second, 220 * second} {
+				if curve := r.readAt(at); !curve.Unread.Covers(r.span(101*second, until)) {
+					r.Errorf("at %v s, %v is unread", at.Seconds(), curve.Unread)
+				}
+			}
+			r.lost = series.Hole{}
+			curve := r.readAt(300 * second)
+			if r.want("worst", curve.Worst, 105*second, 900); curve.Onset != r.t0+101*second || len(curve.Unread)+len(r.was.Away) > 0 {
+				r.Errorf("the onset is at %v s, and %v is unread", (curve.Onset - r.t0).Seconds(), curve.Unread)
+			}
+		})
+	}
+}
+
+func TestAnOnsetThatWasLostStaysUnread(t *testing.T) {
+	withRig(t, "alert if above 30 for 1 min", 161*second, hill, func(r *rig) {
+		r.lost = series.Hole{Span: r.span(90*second, 120*second), Reason: records.CopiesLost}
+		r.readAt(200 * second)
+		if curve := r.readAt(300 * second); !curve.Unread.Covers(r.span(101*second, 120*second)) || len(r.was.Away) > 0 {
+			r.Errorf("%v is unread, and %v is to be read again", curve.Unread, r.was.Away)
+		}
+	})
+}
