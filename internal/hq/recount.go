@@ -1,6 +1,7 @@
 package hq
 
 import (
+	"cmp"
 	"errors"
 	"time"
 
@@ -18,20 +19,44 @@ import (
 // wentBack is an index.Farm.Recounted that is no restore's time.
 const wentBack = -1
 
-// noticeLostRecord notes that a recount is due if the farm's last saved record is gone. Nothing else shows a disk image.
+// noticeLostRecord notes that a recount is due if the farm's last saved record or course is gone. Nothing else shows a disk image.
 func (s *session) noticeLostRecord() error {
-	if s.hello.LastSaved == nil {
-		return nil
-	}
-	row, err := index.GetRow(s.hq.archive, s.hello.LastSaved.Alert)
+	lacksRecord, err := s.hq.lacksRecord(s.hello.LastSaved)
 	if err != nil {
 		return err
 	}
-	if lacks, err := s.hq.lacks(row.Value, s.hello.LastSaved); !lacks || err != nil {
+	if lacksCourse, err := s.hq.lacksCourse(s.hello.LastCourse); !lacksRecord && !lacksCourse || err != nil {
 		return err
 	}
 	return s.setRecounted(wentBack)
 }
+
+func (h *HQ) lacksRecord(r *records.Receipt) (bool, error) {
+	if r == nil {
+		return false, nil
+	}
+	row, err := index.GetRow(h.archive, r.Alert)
+	if err != nil {
+		return false, err
+	}
+	return h.lacks(row.Value, r)
+}
+
+func (h *HQ) lacksCourse(r *records.CourseReceipt) (bool, error) {
+	if r == nil {
+		return false, nil
+	}
+	switch row, err := index.GetRow(h.archive, r.Alert); {
+	case err != nil:
+		return false, err
+	case row.Value == nil:
+		return h.lacks(nil, &records.Receipt{Time: r.Time})
+	default:
+		return courseRev(row.Value) < r.Rev, nil
+	}
+}
+
+func courseRev(row *index.Row) sample.Time { return cmp.Or(row.Course, &records.Course{}).Rev }
 
 func (s *session) setRecounted(restored sample.Time) error {
 	return s.tell(func() error {
@@ -53,10 +78,10 @@ func (s *session) recount() error {
 		return s.setRecounted(v.lineage.At)
 	}
 	var step records.Recount
-	var receipts []records.Receipt
+	var last records.Answer
 	for lost := 0; ; {
 		var err error
-		if step.Lost, err = s.compareReceipts(receipts); err != nil {
+		if step.Lost, err = s.compareReceipts(last.Receipts, last.Courses); err != nil {
 			return err
 		}
 		answer, err := s.hq.ask(s.ctx, s.farm, records.Ask{Recount: &step})
@@ -65,16 +90,16 @@ func (s *session) recount() error {
 		} else if err != nil {
 			return err
 		}
-		if lost, receipts = lost+len(step.Lost), answer.Receipts; len(receipts) == 0 {
+		if lost, last = lost+len(step.Lost), *answer; len(last.Receipts) == 0 {
 			s.log.Info("a farm sends again what headquarters has lost", "farm", s.farm, "alerts", lost)
 			return s.setRecounted(v.lineage.At)
 		}
-		step.After = receipts[len(receipts)-1]
+		step.After = last.Receipts[len(last.Receipts)-1]
 	}
 }
 
-// compareReceipts returns the alerts whose samples may be lost. It asks for those of which only a later word is.
-func (s *session) compareReceipts(receipts []records.Receipt) (lost []records.AlertID, err error) {
+// compareReceipts returns the alerts whose samples may be lost. It asks for those of which only a later word or course is.
+func (s *session) compareReceipts(receipts []records.Receipt, courses map[records.AlertID]sample.Time) (lost []records.AlertID, err error) {
 	var older []records.AlertID
 	for i, r := range receipts {
 		row, err := index.GetRow(s.hq.archive, r.Alert)
@@ -86,7 +111,7 @@ func (s *session) compareReceipts(receipts []records.Receipt) (lost []records.Al
 			return nil, err
 		case lacks || row.Value != nil && row.Value.Open:
 			lost = append(lost, r.Alert)
-		case row.Value != nil && row.Value.Alert.Rev < r.Rev:
+		case row.Value != nil && (row.Value.Alert.Rev < r.Rev || courseRev(row.Value) < courses[r.Alert]):
 			older = append(older, r.Alert)
 		}
 	}

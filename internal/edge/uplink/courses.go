@@ -1,6 +1,7 @@
 package uplink
 
 import (
+	"cmp"
 	"context"
 	"math"
 	"slices"
@@ -8,6 +9,7 @@ import (
 	"github.com/windsnap/windsnap/internal/base/chans"
 	"github.com/windsnap/windsnap/internal/edge/state"
 	"github.com/windsnap/windsnap/internal/net/satlink"
+	"github.com/windsnap/windsnap/internal/sample"
 	"github.com/windsnap/windsnap/internal/snapshot/records"
 )
 
@@ -30,15 +32,28 @@ func (s *session) sendCourses(ctx context.Context) error {
 	return ctx.Err()
 }
 
-// unsentCourses leaves out those whose alerts headquarters may lack.
+// unsentCourses leaves out those whose alerts headquarters may lack. The oldest go first, so that one which has the newest has them all.
 func unsentCourses(farm *state.State) (ids []records.AlertID) {
 	for id, f := range farm.Following {
 		if f.Unsent && !farm.Unsent[id] {
 			ids = append(ids, id)
 		}
 	}
-	slices.Sort(ids)
+	slices.SortFunc(ids, func(a, b records.AlertID) int {
+		return cmp.Or(cmp.Compare(farm.Alerts[a].Course.Rev, farm.Alerts[b].Course.Rev), cmp.Compare(a, b))
+	})
 	return ids
+}
+
+// lastCourse is Hello.LastCourse. One that is not finished may have changes for which the budget had no room.
+func lastCourse(farm *state.State) (last *records.CourseReceipt) {
+	for _, id := range farm.Order {
+		alert, f := farm.Alerts[id], farm.Following[id]
+		if alert.Course != nil && !f.Unsent && f.Reads.To != sample.Forever && (last == nil || alert.Course.Rev >= last.Rev) {
+			last = &records.CourseReceipt{Time: alert.Time, Alert: id, Rev: alert.Course.Rev}
+		}
+	}
+	return last
 }
 
 func (s *session) sendCoursesOf(ctx context.Context, ids []records.AlertID) error {

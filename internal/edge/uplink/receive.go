@@ -187,7 +187,7 @@ func (s *session) answer(ctx context.Context, ask *records.Ask) error {
 	case ask.Rehearsal != nil:
 		answer.Rehearsed, err = s.Farm.Rehearse(ctx, ask.Rehearsal)
 	case ask.Recount != nil:
-		answer.Receipts, err = s.recount(ctx, ask.Recount)
+		answer.Receipts, answer.Courses, err = s.recount(ctx, ask.Recount)
 	case ask.Version != 0:
 		s.Farm.Read(func(farm *state.State) { answer.Rule, _ = farm.Rule(ask.Rule, ask.Version) })
 	case ask.Catalog != 0:

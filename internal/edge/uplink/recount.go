@@ -14,12 +14,12 @@ import (
 // receiptsAStep take about 2 s of the slowest link.
 const receiptsAStep = 500
 
-// recount commits what headquarters has lost so far, and returns the next receipts. The oldest come first, as the logs drop those first.
-func (s *session) recount(ctx context.Context, step *records.Recount) ([]records.Receipt, error) {
+// recount commits what headquarters has lost so far, and returns the next receipts, with the Rev of their courses.
+// The oldest come first, as the logs drop those first.
+func (s *session) recount(ctx context.Context, step *records.Recount) (receipts []records.Receipt, courses map[records.AlertID]sample.Time, err error) {
 	if err := s.commit(ctx, state.Command{Unsaved: step.Lost}); err != nil {
-		return nil, err
+		return nil, nil, err
 	}
-	var receipts []records.Receipt
 	now := sample.Now()
 	s.Farm.Read(func(farm *state.State) {
 		for _, id := range farm.Order {
@@ -31,7 +31,15 @@ func (s *session) recount(ctx context.Context, step *records.Recount) ([]records
 		}
 	})
 	slices.SortFunc(receipts, compareReceipts)
-	return receipts[:min(len(receipts), receiptsAStep)], nil
+	receipts, courses = receipts[:min(len(receipts), receiptsAStep)], map[records.AlertID]sample.Time{}
+	s.Farm.Read(func(farm *state.State) {
+		for _, r := range receipts {
+			if alert := farm.Alerts[r.Alert]; alert != nil && alert.Course != nil {
+				courses[r.Alert] = alert.Course.Rev
+			}
+		}
+	})
+	return receipts, courses, nil
 }
 
 func compareReceipts(a, b records.Receipt) int {

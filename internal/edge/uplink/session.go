@@ -130,6 +130,7 @@ func (s *session) hello() error {
 	hello := records.Hello{Release: records.Release, Config: runs.Version, Digest: runs.Digest, Unsealed: said.Seal.At == 0, Active: map[records.AlertID]int{}, TakesEarly: true}
 	s.Farm.Read(func(state *state.State) {
 		hello.Wanted = wanted(state.CutList(), sample.Now()-greetsBack)
+		hello.LastCourse = lastCourse(state)
 		var lastSaved sample.Time
 		for _, id := range state.Order {
 			alert := state.Alerts[id]

@@ -107,6 +107,8 @@ type Hello struct {
 	Oldest sample.Time `cbor:",omitempty"`
 	// LastSaved is of the record that the farm last heard of. Release 0.3.0 sends a time under the key "LastSaved".
 	LastSaved *Receipt `cbor:"Receipt,omitempty"`
+	// LastCourse is the newest finished course that headquarters has acknowledged. Releases up to 0.6.0 send none.
+	LastCourse *CourseReceipt `cbor:",omitempty"`
 	// Unsealed says that its configuration has no Seal, as release 0.4.0 drops that.
 	Unsealed bool `cbor:",omitempty"`
 	// Messenger opens a connection that carries only alerts and Up.Unled, and replaces no other.
@@ -387,6 +389,8 @@ type Answer struct {
 	Rehearsed *Rehearsed `cbor:",omitempty"`
 	Error     string     `cbor:",omitempty"`
 	Receipts  []Receipt  `cbor:",omitempty"`
+	// Courses has the Rev of each receipt's course, if it has one.
+	Courses map[AlertID]sample.Time `cbor:",omitempty"`
 	// Objection says why replacing the edge may lose samples.
 	Objection string `cbor:",omitempty"`
 	// These are nil if the farm doesn't have what was asked for.

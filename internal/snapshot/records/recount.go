@@ -19,3 +19,10 @@ type Receipt struct {
 	State    State
 	Revision int
 }
+
+// CourseReceipt names one revision of the course of the alert at Time.
+type CourseReceipt struct {
+	Time  sample.Time
+	Alert AlertID
+	Rev   sample.Time
+}

@@ -29,6 +29,9 @@ var heldBack = map[string]string{
 	"edge/ingest/mqtt.listed.":            "it is a note under a key of its own, which 0.6.0 neither reads nor needs: TestARosterCountsOnlyIfItIsOfTheSummarysBirth",
 	"edge/mesh.Knows = ":                  "it is not stored, and an edge that lacks it answers with mesh.ErrUnknownCall: TestACallThatAnEdgeLacksSaysSo",
 	"edge/state.Signs.":                   "it is a note under a key of its own, which 0.6.0 neither reads nor needs",
+	"snapshot/records.Hello.LastCourse ":  "it is not stored, and a headquarters of 0.6.0 passes over the key",
+	"snapshot/records.CourseReceipt.":     "it is only Hello.LastCourse",
+	"snapshot/records.Answer.Courses ":    "it is not stored, and a headquarters of 0.6.0 passes over the key",
 }
 
 const released = "testdata/released.txt"

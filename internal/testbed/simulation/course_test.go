@@ -2,6 +2,7 @@ package simulation
 
 import (
 	"fmt"
+	"reflect"
 	"slices"
 	"testing"
 
@@ -9,6 +10,7 @@ import (
 	"github.com/windsnap/windsnap/client"
 	"github.com/windsnap/windsnap/internal/base/must"
 	"github.com/windsnap/windsnap/internal/sample"
+	"github.com/windsnap/windsnap/internal/testbed/memdisk"
 	"github.com/windsnap/windsnap/internal/testbed/sim"
 )
 
@@ -169,6 +171,29 @@ func TestACourseOutlivesARestore(t *testing.T) {
 				r.loseSite(backedUp, 240*second, 250*second)
 				r.at(280*second, func() {})
 			}, hasWholeStory)
+		})
+	}
+}
+
+// With no budget there is no linked snapshot, so the image has every record, and only the course shows that it is one.
+// An acknowledgement meanwhile brings the alert's own row up to date.
+func TestACourseOutlivesADiskImage(t *testing.T) {
+	for _, isAcknowledged := range []bool{false, true} {
+		t.Run(fmt.Sprint(isAcknowledged), func(t *testing.T) {
+			playUnchecked(t, warmsUp(), func(r *run) {
+				var image *memdisk.Disk
+				r.at(0, func() { must.Get(r.groups[0].api.SetBudget(r.ctx, api.Budget{})) })
+				r.at(185*second, func() { image = r.groups[0].machines[0].disk.Crash(nil) })
+				r.putBack(215*second, 225*second, func() *memdisk.Disk { return image })
+				if farm := r.groups[1]; isAcknowledged {
+					r.at(220*second, func() { must.Get(farm.api.Acknowledge(r.ctx, api.Action{Alerts: []string{r.list(farm)[0].ID}})) })
+				}
+				r.at(260*second, func() {})
+			}, func(r *run) {
+				if atHQ, atFarm := r.list(r.groups[0])[0], r.list(r.groups[1])[0]; len(atFarm.Linked) != 2 || !reflect.DeepEqual(atHQ.Linked, atFarm.Linked) {
+					r.Errorf("headquarters has the links %+v, and the farm %+v", atHQ.Linked, atFarm.Linked)
+				}
+			})
 		})
 	}
 }
