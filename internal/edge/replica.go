@@ -9,6 +9,7 @@ import (
 	"slices"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"github.com/windsnap/windsnap/internal/base/chans"
 	"github.com/windsnap/windsnap/internal/edge/log"
@@ -70,6 +71,7 @@ type replica struct {
 	pending     map[records.AlertID]*pending
 	pendingNews state.News
 	unsynced    unsynced
+	hqClock     hqClock
 	// ownSigns is those that this edge had pending before the ledger took them.
 	ownSigns state.Signs
 	// old is set while the ledger has had only entries of earlier releases. stored then just shows it.
@@ -123,6 +125,9 @@ func (r *replica) Apply(index uint64, data []byte) {
 	r.mu.Lock()
 	r.State.Incarnation = cmp.Or(e.Incarnation, r.State.Incarnation)
 	changes := r.apply(index, &e.Command)
+	if isLive := r.unsynced.hurry != nil; isLive && e.Relay != nil && r.hqClock.time == 0 {
+		r.hqClock = hqClock{e.Relay.At, time.Now()}
+	}
 	r.Records.Apply(e.Records)
 	r.config.Store(r.State.Config)
 	for _, change := range changes.Alerts {

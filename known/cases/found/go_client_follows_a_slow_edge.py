@@ -2,7 +2,7 @@
 
 The farm has one edge. It loses power for 15 s, in which turbine 1 (Go client) and turbine 2 (line protocol) overheat, and comes back an hour behind, until "NTP" mends that.
 Right (promises 6, 8, 10): each turbine has its alerts at their true times.
-`control`: it comes back with the right time. `listed`: three edges, no power cut, and the client knows only the edge whose clock is set back. A number: the clock's error.
+`control`: it comes back with the right time. `listed`: three edges, no power cut, and the client knows only the edge whose clock is set back. A number: the clock's error. `unlinked`: the link is down until the clock is right.
 """
 from tally_rig import *
 mode = sys.argv[1:]
@@ -24,6 +24,8 @@ if "listed" not in mode:
     c.do(*["power-off " + e for e in edges])
 until(t0 + 30)
 wrong.set(error)
+if "unlinked" in mode:
+    c.do("link-down 1")
 def keep_running(end):  # As systemd would.
     while time.time() < end:
         for e in c.edges:
@@ -33,6 +35,7 @@ def keep_running(end):  # As systemd would.
 keep_running(t0 + 45)
 wrong.set(0)
 say("the clock is right")
+c.do("link-up 1")
 keep_running(t0 + 100)
 every = c.must("GET", "/alerts?limit=1000")["alerts"] or []
 got = {t: sorted((round(ts(a["time"]) - t0, 1), a["standing"], a["state"], a.get("unverified"), a.get("offset")) for a in every if a["turbine"] == t and a["standing"] != "withdrawn") for t in (1, 2)}

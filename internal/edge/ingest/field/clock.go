@@ -42,7 +42,7 @@ type clockWatch struct {
 func (t *turbine) correctTimes(ctx context.Context, p *Part, arrived sample.Time) {
 	clocks := t.currentClocks()
 	if len(clocks) > 0 || p.times.To > arrived+tolerance {
-		arrived += behind(t.sink, p.latestBy(clocks, arrived), arrived) // To an edge whose own clock is slow, every source would seem fast.
+		arrived += behind(ctx, t.sink, p.latestBy(clocks, arrived), arrived) // To an edge whose own clock is slow, every source would seem fast.
 	}
 	if len(clocks) == 0 && p.times.To <= arrived+tolerance && len(p.steps) == 0 {
 		return
@@ -73,11 +73,15 @@ func (t *turbine) correctTimes(ctx context.Context, p *Part, arrived sample.Time
 
 // behind returns how far this edge's clock is slow, given a source's latest time. Most of the edges show that.
 // If they all read a time from before their ledger's, they may all be slow, by an outage of unknown length more. They then prove no source fast.
-func behind(sink Sink, latest, arrived sample.Time) sample.Time {
+// The same goes after a blackout, for a source that is no further ahead than headquarters.
+func behind(ctx context.Context, sink Sink, latest, arrived sample.Time) sample.Time {
 	if known := sink.Behind(); known != 0 || latest <= arrived+tolerance {
 		return known
 	}
 	if reached := sink.LedgerTime(); reached > sample.Now()+presence.ClockLimit && latest < reached+longestOutage {
+		return latest - arrived
+	}
+	if atHQ := sink.HQTime(ctx); atHQ > sample.Now()+tolerance && latest <= atHQ+tolerance {
 		return latest - arrived
 	}
 	return 0
@@ -100,10 +104,10 @@ func (p *Part) latestBy(clocks []records.Clock, arrived sample.Time) sample.Time
 }
 
 // arriveByFarmTime keeps an edge whose own clock is slow from logging samples as having come before their time, which would prove their source fast.
-func (w *Write) arriveByFarmTime(entries []log.Entry) {
+func (w *Write) arriveByFarmTime(ctx context.Context, entries []log.Entry) {
 	for i := range entries {
 		if e := &entries[i]; e.Span.To > e.Arrived+tolerance {
-			e.Arrived = min(e.Arrived+behind(w.in.Sink, e.Span.To, e.Arrived), e.Span.To)
+			e.Arrived = min(e.Arrived+behind(ctx, w.in.Sink, e.Span.To, e.Arrived), e.Span.To)
 		}
 	}
 }

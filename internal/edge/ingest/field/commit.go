@@ -93,7 +93,7 @@ func (w *Write) Start(ctx context.Context) (wait func() error) {
 func (w *Write) prepare(ctx context.Context) (entries []log.Entry, afterwards []func()) {
 	for _, p := range w.parts {
 		more, noteKept := w.in.turbine(p.entry.ID).prepare(ctx, w, p)
-		w.arriveByFarmTime(more)
+		w.arriveByFarmTime(ctx, more)
 		entries = append(entries, more...)
 		afterwards = append(afterwards, noteKept)
 		w.in.parts.Put(p)

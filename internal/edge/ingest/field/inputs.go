@@ -32,6 +32,8 @@ type Sink interface {
 	Behind() sample.Time
 	// LedgerTime returns the latest time that the farm's ledger has had.
 	LedgerTime() sample.Time
+	// HQTime returns the present by headquarters' clock, if the farm has started afresh and has heard that, or else zero. It may wait a few seconds.
+	HQTime(ctx context.Context) sample.Time
 	// Ahead returns how far it is ahead of those, if that is so far that the farm drops the machine.
 	Ahead() sample.Time
 	// Declared returns the digest that release 0.4.0 kept of a Sparkplug device's last birth, or zero.

@@ -79,6 +79,20 @@ func TestEdgesThatAreBehindTheirLedgerProveNoSourceFast(t *testing.T) {
 	})
 }
 
+func TestEdgesThatAreBehindHeadquartersProveNoSourceFastThatAgreesWithIt(t *testing.T) {
+	withClocks(t, func(s *site) {
+		s.farm.HQAhead = 12 * second
+		s.steady(5*time.Second, 12*second)
+		if clocks := s.farm.Clocks(1); len(s.farm.Entries(1)) == 0 || len(clocks) > 0 {
+			s.Errorf("it has the clocks %+v", clocks)
+		}
+		s.steady(time.Second, 60*second)
+		if clocks := s.farm.Clocks(1); len(clocks) != 1 {
+			s.Errorf("once the source is a minute fast, it has %+v", clocks)
+		}
+	})
+}
+
 func TestAnEdgesOwnSlowClockGivesNoSourceAnOffset(t *testing.T) {
 	withClocks(t, func(s *site) {
 		s.farm.Slow = 4 * second

@@ -33,6 +33,8 @@ type Log struct {
 	Slow sample.Time
 	// LedgerAt is the latest time that the ledger has had.
 	LedgerAt atomic.Int64
+	// HQAhead is how far headquarters' clock is.
+	HQAhead sample.Time
 	// NoQuorum makes SetClock fail, and NoDisk makes Add fail.
 	NoQuorum, NoDisk atomic.Bool
 	// Away, if set, hides the entries that pass it, as if their edges were away.
@@ -85,6 +87,9 @@ func (l *Log) Behind() sample.Time { return max(0, l.Slow) }
 
 // LedgerTime implements field.Sink.
 func (l *Log) LedgerTime() sample.Time { return sample.Time(l.LedgerAt.Load()) }
+
+// HQTime implements field.Sink.
+func (l *Log) HQTime(context.Context) sample.Time { return sample.Now() + l.HQAhead }
 
 // Ahead implements field.Sink.
 func (l *Log) Ahead() sample.Time { return max(0, -l.Slow) }
