@@ -155,7 +155,11 @@ func (e *Edge) proposeView() bool {
 	next := view.Next(now, e.name, members, seen)
 	evicted := slices.DeleteFunc(view.With(state.Live), func(name string) bool { return next == nil || next[name].Role != state.Down })
 	change := state.Command{Easing: easing}
-	if e.presence.MayDrop(time.Now(), len(evicted), wasFading || e.mesh.Fading() || e.presence.MayMishear(evicted)) && next != nil {
+	awaited := len(evicted)
+	if next == nil {
+		awaited = view.AwaitedAfterBlackout(seen)
+	}
+	if e.presence.MayDrop(time.Now(), awaited, wasFading || e.mesh.Fading() || e.presence.MayMishear(evicted)) && next != nil {
 		change.View, change.Woken = &state.ViewChange{Epoch: view.Epoch, Edges: next}, e.verdict().Woken
 	}
 	if change.View == nil && easing == nil {

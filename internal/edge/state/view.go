@@ -125,6 +125,19 @@ func (v View) Next(now sample.Time, leader string, members []string, seen map[st
 	return next
 }
 
+// AwaitedAfterBlackout counts the live edges that are not seen, if none of the others has its process either.
+// The wait for those runs even while too few are seen for a view, as when an edge is admitted just then.
+func (v View) AwaitedAfterBlackout(seen map[string]Sighting) (edges int) {
+	for _, name := range v.With(Live) {
+		if sighting, isSeen := seen[name]; !isSeen {
+			edges++
+		} else if sighting.Boot == v.Edges[name].Boot {
+			return 0
+		}
+	}
+	return edges
+}
+
 // excusingRestarts passes over the bad disks of live edges, if one of those has restarted.
 // A farm that can't do without an edge keeps it in its view, and so must take its next process too.
 func (v View) excusingRestarts(seen map[string]Sighting) map[string]Sighting {
