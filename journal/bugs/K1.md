@@ -20,4 +20,5 @@ The loss is narrowed already: a notice goes to every edge in reach and to headqu
 **Seed 213050** showed it in one order of 37, over three commits. An edge that is frozen for most of a minute shows an alert 1.7 s after a blackout, and dies for good 24 s later.
 A trace of its dials has one connection to a peer in that time, which was dropped within half a second, and it never reached headquarters. The others never raise that alert.
 A longer wait for a dial would change the odds and no more, and would slow every edge's return after a partition, so it was not tried. It showed again on `10b25acf`, so the seed has moved from `once_failed.txt` to the expected failures.
-There the edge twice got a new view from the leader, and passed on no notice. It looks for edges to tell only once a second (`tellNewcomers`). Looking at each beat was not tried.
+There the edge twice got a new view from the leader, and passed on no notice. It looked for edges to tell only once a second (`tellNewcomers`).
+It now looks at each beat, and the seed still failed in 1 order of 6. The edge is awake for so short a time that only its ledger's connection gets anything through. To propose its notices on that, before it is led, was not tried.

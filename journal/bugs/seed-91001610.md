@@ -5,6 +5,8 @@
 **How it shows.** Of five edges, one comes back from a blackout deaf and another mute. One turbine's alerts are shown 3.16 s after the power's return, where 3 s are promised.
 
 **Cause,** as far as the logs show it. The waits add up: 1.45 s until an edge leads, 1.47 s more until the view leaves the two out, and 0.24 s for a gateway to change its edge and send again.
-The last leader is the deaf one. A leader waits 0.7 s before it drops several edges (`manyPatience`). The rest of the view's wait was not traced: a sixth edge is admitted just then.
+The last leader is the deaf one. A leader waits 0.7 s before it drops several edges (`manyPatience`). A sixth edge is admitted just then. For half a second the leader saw only three of six, which is too few for a view, and that began its wait afresh.
 
-**Open.** A story with only the blackout and those two faults was on time in 12 runs, so the seed is its test.
+**Fix.** After a blackout, the wait runs meanwhile (`View.AwaitedAfterBlackout`). The view comes 0.4 to 0.7 s sooner, in eight orders.
+
+**Test.** The seed, in `once_failed.txt`. It failed in 2 orders of 6 just before. A story with only the blackout and those two faults was on time in 12 runs.

@@ -12,5 +12,15 @@
 
 **Test.** `TestEdgesThatAreBehindTheirLedgerProveNoSourceFast`. The finder's story passes on real processes, with one edge and with three.
 
-**Still open** if the clocks are behind by less than the outage lasted, as those that go on from where they stopped. The ledger's time then shows nothing, and samples are dated that much early. Headquarters' clock could tell, but only once the link is up.
-What has no time of its own is dated by the slow clocks in either case.
+**A second fix,** for clocks that are behind by less than the outage lasted, as those that go on from where they stopped. The ledger's time then shows nothing, but each new connection brings headquarters' into the ledger.
+After a blackout, a source that is no further ahead than that is not proved fast (`edge/hqclock.go`). A write that would prove one waits for it, until its edge has run for 6 s.
+`TestEdgesThatAreBehindHeadquartersProveNoSourceFastThatAgreesWithIt` is for the rule. The finder's story with 12 s passes on real processes, with one edge and with three. The wait has no test of its own.
+
+**Its cost.** A gateway that turned fast during a blackout waits up to 6 s. If headquarters' clock is ahead just then, one that is less far ahead gets no offset until the edges restart.
+
+**Still open** if headquarters can't be reached in those 6 s. Samples are then dated that much early, and the story shows it as `unlinked`. What has no time of its own is dated by the slow clocks in any case.
+
+| Not built | Why not |
+|---|---|
+| Prove no source fast until the link is up | A gateway that has truly turned fast gives the same input, and would be misdated instead |
+| Move the samples back when the edges' clocks step forward | That is the evidence that parts the two. But a move goes by arrivals, which the slow clocks have stamped, so it needs those mended too |
