@@ -3,6 +3,7 @@ package ingest
 import (
 	"maps"
 	"sync"
+	"time"
 
 	"github.com/windsnap/windsnap/internal/edge/log"
 	"github.com/windsnap/windsnap/internal/edge/presence"
@@ -97,7 +98,9 @@ func (h *Holds) Look(isCrowded bool) {
 // collect needs the mutex held.
 func (h *Holds) collect(now sample.Time) {
 	h.note(Held{IsStarved: true}, h.starved.Clip(sample.Span{To: now}))
-	h.starved.From = max(h.starved.From, now)
+	if !h.starved.Empty() {
+		h.starved.From = now
+	}
 	for _, c := range h.callers {
 		c.mu.Lock()
 		if c.advance(now); len(c.found) > 0 {
@@ -249,7 +252,8 @@ func (c *Caller) advance(now sample.Time) {
 	if c.since == 0 {
 		return
 	}
-	if now-c.since > LongStall && c.stalls.Freezes.WokeFromLong(now.UTC()) > c.since { // It may long have gone to another edge. See WasUnread.
+	c.since, c.waited, c.noted = min(c.since, now), min(c.waited, now), min(c.noted, now) // The clock may have been put back.
+	if now-c.since > LongStall && c.stalls.Freezes.WokeFromLong(time.Now()) > c.since {   // It may long have gone to another edge. See WasUnread.
 		c.restart(now)
 		return
 	}

@@ -2,6 +2,7 @@ package state
 
 import (
 	"encoding/hex"
+	"sort"
 	"strings"
 
 	"github.com/windsnap/windsnap/internal/edge/presence"
@@ -66,11 +67,11 @@ func (s *State) Holds() *Holds {
 
 // Until returns the end of the hold in which a time lies, or else that time. It goes by the groups that an alert's key may read.
 func (h *Holds) Until(groups []sample.Group, key plan.Key, at sample.Time) sample.Time {
-	byLeg := map[string]sample.Spans{"": h.ofAll}
+	byLeg := map[string]sample.Spans{"": endingFrom(h.ofAll, at)}
 	for _, g := range groups {
 		for _, one := range h.byTurbine[g.Turbine] {
 			if key.MayRead(g) && (one.kinds == "" || one.kinds.Has(g.Kind)) {
-				byLeg[one.leg] = byLeg[one.leg].Union(one.spans)
+				byLeg[one.leg] = byLeg[one.leg].Union(endingFrom(one.spans, at))
 			}
 		}
 	}
@@ -82,4 +83,9 @@ func (h *Holds) Until(groups []sample.Group, key plan.Key, at sample.Time) sampl
 		}
 	}
 	return at
+}
+
+// endingFrom keeps a flood of silences from going through every hold of the last week.
+func endingFrom(spans sample.Spans, at sample.Time) sample.Spans {
+	return spans[sort.Search(len(spans), func(i int) bool { return spans[i].To >= at }):]
 }
