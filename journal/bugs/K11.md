@@ -50,7 +50,7 @@ A snapshot by hand is complete at once, and an alert's record 10 minutes after t
 
 - The log has dropped the backlog's start, within its budgets, before the end comes.
 - A fourth stall of a backlog that has not leapt gets no more time, since a source that uploads now and then is never live. Nor does one that has not leapt and takes over 10 minutes, or that has gained under 10 s on the clock in that time.
-- A look spans over 24 minutes only if the backlog's own kinds have brought under 8 MiB in the time beyond that. That bounds an edge's memory, and is among the [stated limits](../../docs/promises.md#limits). It is no case of two worlds, and no reader has agreed that it ends there.
+- A look spanned over 24 minutes only if the backlog's own kinds had brought under 8 MiB in the time beyond that. That is mended: see the end.
 
 **A reader's verdict.** The four cases are ended. The worlds of a backlog that has not leapt hold, as for any slow clock.
 But in the last three limits the backlog's end parts the worlds, so they are **open**. With five stalls, a leapt backlog's record became complete 8 s off. That cap is gone (`TestABacklogThatLeaptIsDatedHoweverOftenItStalls`).
@@ -63,3 +63,19 @@ A doubt now names the sensor that was heard longest ago, and ends only once that
 **A stall beside a busy gateway** showed too, at 28 minutes. A look now leaves out the kinds that were live meanwhile (`TestABacklogsEndDatesItsStartBesideABusyGateway`).
 
 **A slow backlog** also showed: one that took 15 or 30 minutes with no stall left 80 samples 8 s off. One that has leapt now stays in doubt for as long as it gains on the clock (`TestABacklogsEndDatesItsStartHoweverSlowlyItComes`).
+
+**A long, heavy backlog** showed at the first try: 30 minutes, with 8 MiB in its middle. A look that can't hold its span went forward in steps of 12 minutes, each of which settled before the end could speak for it.
+While the watch kept asking, it also began at the first step again each time, and never came to the end.
+
+If the turbine has a fast clock, such a look now goes backwards (`source/backwards.go`). Each step reads 20 s of the one before, whose samples count as live and keep their offsets (`Terms.Dated`). The backlog before a step's start doesn't count as settled.
+Memory is still one step's. `TestABacklogsEndDatesItsStartHoweverMuchItBrings` failed before.
+
+| What failed | Now |
+|---|---|
+| Steps were counted from the present, so their bounds slid, and each look moved an entry | They are counted from the look's start |
+| A backlog proves its clock faster and faster as it ends. All of it moved three times | Earlier steps wait until the last is settled, or the clock has stood for 35 s |
+| Each later look read all of it again | It stops at the first step whose start has not moved |
+
+**Cost.** Snapshots of that turbine wait until all steps have moved. That was not timed at full size, nor tried on real processes.
+
+**Left, by reading.** A stall that covers a whole step leaves the samples before it `unverified`, if the rest brings over 8 MiB. A step back in such a span, beside a fast clock, is dated by its own 12 minutes alone.

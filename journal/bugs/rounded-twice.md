@@ -20,15 +20,17 @@ Four more were found by reading, or by their tests:
 | A rule's start was listed as `predated` | A lagging leg's copies are logged for the count, and passed for late samples | An entry with only those is not late |
 | In seed 87500100, a birth's sample stood before the others of its time | Those times were shared, but no whole seconds | Three values of one time in a message show that too (`birthsOutOfTurn`) |
 
-Sweeps found three more. Printing the log's entries beside the samples taken showed each cause:
+Sweeps found four more. Printing the log's entries beside the samples taken showed each cause:
 
 | Seed | What it was | Cause | Fix |
 |---|---|---|---|
 | 87837000 | Nine samples twice, after a disk filled | Two primaries logged one entry, and one had kept its arrival in order. With one id, the two passed for one message | A message is an id and an arrival (`cameWith`) |
+| 87637102 | One twice, after an edge was killed | A leg resent out of turn, and cut otherwise, so its count was too high | It goes by a leg that has just the whole second (`isMuddled`) |
 | 87500012 | One twice, after a step back | The second run had the first one's value there. One leg sent that alone, so only the other's was moved | It goes with its copy (`keepWithCopies`) |
 | 87500100 | One twice, after a step back | Both legs' entries had one arrival, so one's second run led on to the other's first | Dating sets them 1 ns apart (`stamped.unpack`) |
 
 See also [twin-old-copy](twin-old-copy.md) and [rounded-overtaken](rounded-overtaken.md).
 
-**Tests.** `TestAnEntryWithTwoArrivalsCountsOnce`, `TestALoneRoundedSampleOfASecondRunGoesWithItsCopy`, `TestTwoLegsOfOneInstantAreDatedAsTwoMessages`,
+**Tests.** `TestAnEntryWithTwoArrivalsCountsOnce`, `TestALegThatResendsOutOfTurnGoesByOneWithJustTheWholeSecond`,
+`TestALoneRoundedSampleOfASecondRunGoesWithItsCopy`, `TestTwoLegsOfOneInstantAreDatedAsTwoMessages`,
 `TestTheRateTellsCopiesFromReturnsInARoundedTime`, `TestTheFastestSensorsRoundedSamplesAreCounted`, `TestTheRestOfARoundedSecondIsGivenOrLiesInAHole`, `TestABirthKeepsItsPlaceAmongSamplesOfAnyOneTime` and `TestALaggingLegOfRoundedTimesPredatesNothingAndDelaysNoSilence`.

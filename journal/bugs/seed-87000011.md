@@ -13,8 +13,10 @@ Both runs fitted that piece, and the wrong one was nearer in the log. So the ste
 | Those whose rival came on time | The same |
 | Those whose own run began in the flush that overtook them, if the rival came on time | It is right, and 2,500 new gateways have the same counts of misdated samples as before |
 
-**Open: a source that is not yet live.** In `-order 1000` the source has been on time for just under 10 s when its clock steps. A flush shows a step only against a live run, so nothing moves until the second run is live, and alerts come 15 s late.
-Going by a first run that is not live would need a way to tell it from a backlog of a fast clock. None was tried.
-Seed 92000841 is the same after a blackout: the step comes 13.6 s after the gateway's first message. Its watch has the step at once, but two looks at the logs find no live run before it.
+**A source that is not yet live.** In `-order 1000` the source has been on time for just under 10 s when its clock steps. A flush showed a step only against a live run, so nothing moved until the second run was live, and alerts came 15 s late.
+Seed 92000841 is the same after a blackout: the step comes 13.6 s after the gateway's first message.
 
-**Tests.** `TestAStepBackOfWholeFlushesKeepsItsAnswer` failed without the fix. `TestKnownAStepBackInASourcesThirdFlushHasAnAnswer` is expected to fail.
+**Its fix.** A run that has been on time for 2 s counts as live if a step has cut it short (`isCutShort`). The only other chain to come must begin as it ends, go back, and have just the lag that this explains. A fast clock's backlog goes on instead, or comes in more pieces.
+Of 60,000 drawn gateways, none has more misdated samples than before this and [drawn-815](drawn-815.md)'s fixes.
+
+**Tests.** `TestAStepBackOfWholeFlushesKeepsItsAnswer` failed without the first fix. `TestAStepBackInASourcesThirdFlushHasAnAnswer` was an expected failure.

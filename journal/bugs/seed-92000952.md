@@ -9,4 +9,4 @@ An alert is shown then, provisional and 10 s too early. Two messages have shown 
 The flush at 65 s begins at 50.12 s again, so it can only join the first run. The second run's lag has then been met once, and no look is called for until 70 s.
 [seed-87000011](seed-87000011.md) mended a like mistake among the joints, which never see these two pieces apart.
 
-**Open.** No fix was tried. The seed is its test.
+**Open.** Keeping the two pieces apart in the watch would bring the look at 65 s, which is still 1 s late: the alert is due within the shuffled flush, where a step has no first answer. So that was not built. The seed is its test.

@@ -29,6 +29,8 @@ type Terms struct {
 	Clocks []records.Clock // Its turbine's.
 	// What had arrived by Settled keeps the offset that it has.
 	Settled sample.Time
+	// What arrived after Dated, if that is set, keeps its offset too. A look at later samples has given it that.
+	Dated sample.Time
 	// Echoes is what the turbine's sensors show of resent messages, and may be nil.
 	Echoes Echoes
 	// Yield, if set, is called between sensors, so that other work can go first.
@@ -40,6 +42,9 @@ type Terms struct {
 	// hasResends says that the pieces are an outline, which lacks the values by which to leave those out.
 	hasResends bool
 }
+
+// IsDated reports whether some arrival lies after Dated.
+func (t Terms) IsDated(arrived sample.Time) bool { return t.Dated != 0 && arrived > t.Dated }
 
 // Pause calls Yield.
 func (t Terms) Pause() {
@@ -99,6 +104,7 @@ type piece struct {
 	first, last, arrived sample.Time
 	offset               sample.Time // It is given if the piece is settled, and else worked out.
 	settled              bool
+	leads                sample.Time // If set, it is the fast clock's offset that a later look has proved for it.
 	flushed              sample.Time // If set, it came then, and arrived is when a flush that ended with it would have.
 	paced                bool        // The farm decided when it came.
 	inOrder              bool        // Its gateway is declared to send oldest first.

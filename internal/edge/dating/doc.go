@@ -34,5 +34,6 @@
 //     have that offset.
 //   - Samples stay where they are if nothing has shown their times within 10 minutes of their
 //     arrival. A backlog that stalls has that time again when it goes on, up to three times.
+//   - A fast clock's backlog that is too long for one look moves in steps, from its end back, once its offset has settled.
 //   - An admin's offset moves nothing if the stamps prove a step back that it would undo.
 package dating

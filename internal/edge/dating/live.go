@@ -108,6 +108,9 @@ func dateLive(pieces []piece, chains []*chain, step sample.Time, terms Terms) (p
 		// A first answer to a step back stands through a pause or a backlog, unless it is disproved.
 		isLess := func(later *piece) bool { return later.lag() < p.lag()-steadyWithin }
 		stands := s.lasts || needs == likelyAfter && offset > e.last.offset && !slices.ContainsFunc(all, isLess) && !e.isOfFastRun(p)
+		if needs == liveAfter && s.held < liveAfter && OnTime(s.leastLag, offset) && e.isCutShort(p, s.leastLag) {
+			needs, stands = likelyAfter, true
+		}
 		if s.held < needs || s.held < liveAfter && !stands || isNew && e.onlyPasses(p, offset) {
 			continue
 		}
@@ -117,6 +120,11 @@ func dateLive(pieces []piece, chains []*chain, step sample.Time, terms Terms) (p
 		}
 		if s.held >= liveAfter {
 			proved = p
+		}
+	}
+	for i := range pieces {
+		if p := &pieces[i]; p.leads != 0 {
+			p.live, p.offset, p.chain.lastLive = true, p.leads, p
 		}
 	}
 	e.takeOver(pieces)

@@ -49,6 +49,11 @@ func Periodic(samples []Sample, period sample.Time, fresh Fresh, terms Terms) Co
 	}
 	pieces, pieceOf := cut(samples, step, settled, isNew)
 	markOverwrites(samples, pieces, pieceOf, isNew)
+	for i := 0; i < len(samples) && terms.Dated != 0; i++ {
+		if s := &samples[i]; isNew(i) && terms.IsDated(s.Arrived) {
+			pieces[pieceOf[i]].leads = min(0, s.Offset)
+		}
+	}
 	course := date(pieces, step, terms)
 	for i := range samples {
 		if isNew(i) && samples[i].Arrived > settled {

@@ -48,3 +48,28 @@ func (e *era) takeOver(pieces []piece) {
 		p.live, p.chain.lastLive = true, p
 	}
 }
+
+// isCutShort reports whether a piece's chain had no time to prove its lag, since the clock stepped back.
+// The next chain to come then goes on from its very end, and nothing else comes meanwhile.
+func (e *era) isCutShort(p *piece, lag sample.Time) bool {
+	end := p.chain.pieces[len(p.chain.pieces)-1]
+	if end.arrived-p.arrived > liveAfter+steadyWithin {
+		return false
+	}
+	var next run
+	for _, c := range e.chains {
+		isBeside := func(other *piece) bool { return other.arrived >= p.arrived && other.arrived <= end.arrived+liveAfter }
+		if c == p.chain || !slices.ContainsFunc(c.pieces, isBeside) {
+			continue
+		}
+		if next != nil || c.pieces[0].arrived < end.arrived-steadyWithin/2 {
+			return false
+		}
+		next = c.pieces
+	}
+	if next == nil {
+		return false
+	}
+	back := end.last + e.step - next[0].first
+	return back > Tolerance+steadyWithin && distance(next.leastLag(), lag+back) <= steadyWithin
+}

@@ -73,3 +73,13 @@ func TestAStepBackOfWholeFlushesKeepsItsAnswer(t *testing.T) {
 		}
 	}
 }
+
+// The source has been heard in two flushes, 5 s apart, so it is not yet live.
+func TestAStepBackInASourcesThirdFlushHasAnAnswer(t *testing.T) {
+	ahead := func(t float64) float64 { return after100(0, -40)(t - 3) }
+	samples := inFlushesOf5(story(ahead, always(0), sample.Span{})[900:1050])
+	Periodic(samples, period, nil, Terms{})
+	if bad := misdated(samples); len(bad) > 0 {
+		t.Errorf("%d samples wait for their times", len(bad))
+	}
+}

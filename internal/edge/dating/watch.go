@@ -161,7 +161,8 @@ func (d *doubt) add(s Sent, step, now sample.Time) {
 	if len(d.sent) > 0 && now-d.heard > briefly && s.lag()-s.Offset > Tolerance+step {
 		d.heldUntil = max(d.heldUntil, now+long) // It is back from another pause.
 	}
-	if mayBePutRight(&piece{last: s.Last, arrived: s.Arrived, offset: s.Offset}) {
+	isPutRight := mayBePutRight(&piece{last: s.Last, arrived: s.Arrived, offset: s.Offset})
+	if isPutRight {
 		d.heldUntil = max(d.heldUntil, now+briefly) // If that goes on, all will move.
 	}
 	if n := len(d.sent); n > 0 && s.Last < d.sent[n-1].First && s.lag()-s.Offset > liveAfter {
@@ -170,7 +171,7 @@ func (d *doubt) add(s Sent, step, now sample.Time) {
 	d.hole.From, d.isStale = min(d.hole.From, s.First+s.Offset-1), true
 	d.live.add(&s)
 	d.climb.add(&s, step)
-	d.isBacklog = d.isBacklog || s.lag()-s.Offset > liveAfter+step
+	d.isBacklog = d.isBacklog || s.lag()-s.Offset > liveAfter+step && !isPutRight
 	d.settled, d.heard, d.given = min(d.settled, s.Arrived-1), now, s
 	if d.hasJustHad(&s) {
 		return

@@ -148,3 +148,13 @@ func TestADoubtEndsIfItsWatchHasMissedTheStep(t *testing.T) {
 		}
 	}
 }
+
+// Its clock was a minute fast, and is put right just before an outage.
+func TestTheFirstSampleOfAClockThatIsPutRightIsNoBacklog(t *testing.T) {
+	w := Watch{Period: period}
+	w.Add(Sent{First: epoch + 61*second, Last: epoch + 65*second, Arrived: epoch + 5*second, Offset: -60 * second}, epoch+5*second)
+	w.Add(Sent{First: epoch + 5*second + period, Last: epoch + 6*second, Arrived: epoch + 6*second, Offset: -60 * second}, epoch+6*second)
+	if hole, _ := w.Doubt(); hole.Empty() || w.DoubtsABacklog() {
+		t.Errorf("it doubts %v, as a backlog: %t", hole, w.DoubtsABacklog())
+	}
+}

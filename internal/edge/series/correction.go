@@ -273,7 +273,7 @@ func (c *corrector) move(shape Shape) {
 		dated = append(dated, s)
 		delete(c.dated, id)
 		s.redated(func(e *log.Entry, samples []Reading, _, differs bool) {
-			if differs || s.filing.changes(e, samples) {
+			if !c.terms.IsDated(e.Arrived) && (differs || s.filing.changes(e, samples)) {
 				changed[e.Arrived] = true
 			}
 		})

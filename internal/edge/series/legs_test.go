@@ -189,3 +189,33 @@ func TestTwoLegsOfOneInstantAreDatedAsTwoMessages(t *testing.T) {
 		t.Errorf("they came together: %+v", samples[0])
 	}
 }
+
+// One leg's edge fails. It goes on at another with newer samples, and then resends the older ones, cut otherwise.
+func TestALegThatResendsOutOfTurnGoesByOneWithJustTheWholeSecond(t *testing.T) {
+	for _, first := range []uint32{0, 1} {
+		s := story{shape: tenHertz}
+		send := func(leg uint32, arrived sample.Time, values ...float64) {
+			var message []Reading
+			for _, value := range values {
+				message = append(message, says(second, value))
+				if value < 0 {
+					message[0].Time -= second
+				}
+				message[len(message)-1].SetLeg(LegOf(leg))
+			}
+			s.send(2*second+arrived*ms, message...).ID.Taker = uint64(leg) * uint64(1+arrived/500)
+		}
+		send(0, 1+sample.Time(first), -1, 0, 1, 2)
+		send(1, 2-sample.Time(first), -1, 0, 1, 2)
+		send(0, 400, 3, 4)
+		send(1, 500, 3, 4)
+		send(0, 600, 5, 6, 7, 8, 9)
+		send(1, 700, -1, 0, 1)
+		send(1, 710, 2, 5)
+		send(1, 720, 6, 7, 8, 9)
+		points := pointsOf(s.read(between(second-1, 2*second-1)).Runs, 0)
+		if len(points) != 10 || !slices.IsSortedFunc(points, func(a, b sample.Point) int { return int(a.Value - b.Value) }) {
+			t.Errorf("the second has %+v", points)
+		}
+	}
+}

@@ -98,7 +98,7 @@ func (s *sensor) count(all []logged) []verdict {
 			verdicts[i] = isCopy // A birth states its sample out of turn.
 		}
 	}
-	var whole []int // A leg that has the whole second.
+	var whole, exact []int // A leg that has the whole second, and one that has just that.
 	sentBy := make([][]logged, len(legs))
 	for leg, places := range legs {
 		for _, i := range places {
@@ -121,6 +121,9 @@ func (s *sensor) count(all []logged) []verdict {
 		for i, v := range counted {
 			verdicts[places[i]] = v
 		}
+		if counted != nil && start == nil && len(sent) == s.perSecond() && sent[0].opens {
+			exact = places
+		}
 		if counted == nil {
 			for _, i := range resentStarts(sent) {
 				verdicts[places[i]] = isCopy
@@ -129,8 +132,18 @@ func (s *sensor) count(all []logged) []verdict {
 			whole = places
 		}
 	}
+	// A leg that has resent some out of turn, and still has too many, may have resent more.
+	isMuddled := func(places []int) bool {
+		own := len(withoutCopies(places, verdicts))
+		return exact != nil && len(exact) < own && own < len(places) && !slices.ContainsFunc(places, func(i int) bool {
+			return !slices.ContainsFunc(exact, func(j int) bool { return repeats(all[i], all[j]) })
+		})
+	}
+	if whole != nil && isMuddled(whole) {
+		whole = exact
+	}
 	for _, places := range legs {
-		if whole != nil && places[0] != whole[0] && hasEach(all, verdicts, whole, places) {
+		if whole != nil && places[0] != whole[0] && (hasEach(all, verdicts, whole, places) || isMuddled(places)) {
 			for _, i := range places {
 				verdicts[i] = isCopy
 			}

@@ -3,6 +3,7 @@ package source
 import (
 	"slices"
 
+	"github.com/windsnap/windsnap/internal/edge/log"
 	"github.com/windsnap/windsnap/internal/edge/series"
 	"github.com/windsnap/windsnap/internal/edge/state"
 	"github.com/windsnap/windsnap/internal/sample"
@@ -60,4 +61,11 @@ func (b *backlogs) startOf(arrival sample.Time) sample.Time {
 		}
 	}
 	return start
+}
+
+// isOfAnEndedBacklog reports whether an entry came long ago, in a backlog whose doubt the ledger has ended. It needs the lane's lock.
+func (l *lane) isOfAnEndedBacklog(e *log.Entry) bool {
+	return sample.Now()-e.Arrived > habitFrom && l.dates.isUndoubted && slices.ContainsFunc(l.dates.ended, func(one state.PastBacklog) bool {
+		return one.Turbine == l.turbine && one.Arrivals.Has(e.Arrived)
+	})
 }

@@ -30,6 +30,7 @@ type look struct {
 	since  sample.Time  // All that had arrived by then is settled.
 	table  *route.Table // The lane's, as the look began.
 	kinds  sample.Kinds // Those of the turbine that it looks at.
+	step   *lookStep    // Nil unless it goes backwards.
 	// changed says that it has set an offset or moved a sample, and mayChange that later samples may have it do so.
 	changed, mayChange bool
 }
@@ -59,7 +60,11 @@ func (l *look) take(ctx context.Context) (done bool) {
 			l.changed, l.mayChange = live.changed, live.mayChange
 		}
 	}
-	if !l.date(ctx, through, isLast) {
+	if !isLast && l.hasFoundAFastClock(ctx) {
+		if through, isLast = sample.Now()+2*sample.Minute, true; !l.dateBackwards(ctx, through) {
+			return false
+		}
+	} else if !l.date(ctx, through, isLast) {
 		return false
 	}
 	if !l.dates.mend.resumes {
@@ -77,7 +82,11 @@ func (l *look) date(ctx context.Context, through sample.Time, isLast bool) bool 
 	if of.own == "" {
 		return true
 	}
+	if l.step != nil && l.step.from > l.since {
+		arrived.From = l.step.from - lookBefore
+	}
 	headers := l.gather(ctx, log.Query{Kinds: of.kinds, Span: arrived, Bare: true, Unchecked: true}, of.terms.Clocks)
+	l.step.note(headers)
 	if l.isPlain(ctx, of, headers) {
 		return true
 	}
@@ -94,6 +103,7 @@ func (l *look) date(ctx context.Context, through sample.Time, isLast bool) bool 
 	if c == nil || !l.move(ctx, c) {
 		return false
 	}
+	l.step.noteMoved(c.Copies)
 	l.changed, l.mayChange = l.changed || len(c.Voids) > 0, l.mayChange || c.Unsettled
 	return true
 }
@@ -165,6 +175,9 @@ func (l *look) subject() *subject {
 	if of.own == "" {
 		return of
 	}
+	if l.step != nil {
+		of.terms.Settled, of.terms.Dated = l.step.from, l.step.dated
+	}
 	var onChange sample.Kinds
 	for kind := range l.kinds.All() {
 		of.shapes = append(of.shapes, l.table.Shape(sample.Group{Turbine: l.turbine, Kind: kind}))
@@ -207,7 +220,7 @@ func (l *look) gather(ctx context.Context, query log.Query, clocks []records.Clo
 	var past sample.Spans
 	shifts := lastSteps(clocks)
 	for _, e := range entries {
-		if e.Form != log.Field || e.Flags&(log.Void|log.Carry) != 0 || e.Arrived <= l.since {
+		if e.Form != log.Field || e.Flags&(log.Void|log.Carry) != 0 || e.Arrived <= max(l.since, arrived.From) {
 			continue
 		}
 		for _, shift := range shifts {
@@ -221,7 +234,7 @@ func (l *look) gather(ctx context.Context, query log.Query, clocks []records.Clo
 		query.Arrived = false
 		entries = append(entries, l.Keeper.Gather(ctx, query).Entries...)
 	}
-	return slices.DeleteFunc(entries, func(e log.Entry) bool { return e.Arrived > arrived.To && e.Flags&log.Void == 0 })
+	return slices.DeleteFunc(entries, func(e log.Entry) bool { return e.Flags&log.Void == 0 && (e.Arrived > arrived.To || l.isYetToDate(&e)) })
 }
 
 // lastSteps returns zero, and how far from a resend its original lies if one of a turbine's last clocks was set in between.

@@ -57,6 +57,9 @@ type misdated struct {
 	// moved has the arrivals that recent looks have dated, if they changed anything.
 	moved    sample.Spans
 	backlogs backlogs
+	// ended is the ledger's past backlogs, of any turbine. isUndoubted says that it lists no other of this one.
+	ended       []state.PastBacklog
+	isUndoubted bool
 	// due says that one has been called for and not begun, and looking that such a one is under way.
 	due, looking bool
 	goesOn       bool             // The last look was too long, and has left its rest to the next.
@@ -64,6 +67,8 @@ type misdated struct {
 	// overlaid is where those lie on samples that have yet to be voided.
 	overlaid sample.Spans
 	mend     mending
+	// datedBackTo is the start of the last look that went backwards, if that came to its end. Only looks use it.
+	datedBackTo sample.Time
 	// searches is those of the last look that found no evidence.
 	searches   []searched
 	searchedAt sample.Time
@@ -147,6 +152,8 @@ func (s *Stages) runRedating(ctx context.Context) {
 				l.dates.searches = nil
 			}
 			l.dates.backlogs.recall(l.turbine, past)
+			l.dates.ended = past
+			l.dates.isUndoubted = !slices.ContainsFunc(listed, func(u state.Undated) bool { return u.Group.Turbine == l.turbine && u.Backlog != "" })
 			l.dates.backlogs.follow(l.turbine, undated, now)
 			if l.checkWatches(now); !led || table == nil || l.dates.began != 0 {
 				continue

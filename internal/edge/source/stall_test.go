@@ -12,17 +12,22 @@ import (
 
 // sendBusily has another gateway send the last second of another kind. Its 15th and 16th minutes come to over 8 MiB.
 func (f *farm) sendBusily() {
-	const kind = 53
 	now, rate := sample.Now(), sample.Time(10)
 	if f.span(14*60, 16*60).Has(now) {
 		rate = 9000
 	}
+	f.sendDensely(now, rate)
+}
+
+// sendDensely sends so many samples of another kind, for the second up to some stamp.
+func (f *farm) sendDensely(end, rate sample.Time) {
+	const kind = 53
 	readings := make([]series.Reading, rate)
 	for i := range readings {
-		readings[i] = series.Reading{Time: now - (rate-1-sample.Time(i))*second/rate, Value: math.Sin(float64(i))}
+		readings[i] = series.Reading{Time: end - (rate-1-sample.Time(i))*second/rate, Value: math.Sin(float64(i))}
 	}
 	f.keep("c", log.Entry{
-		Turbine: 1, Form: log.Field, Arrived: now, Kinds: sample.KindsOf(kind), Span: sample.Span{From: readings[0].Time - 1, To: now},
+		Turbine: 1, Form: log.Field, Arrived: sample.Now(), Kinds: sample.KindsOf(kind), Span: sample.Span{From: readings[0].Time - 1, To: end},
 		Data: log.AppendSection(nil, kind, series.AppendReadings(nil, readings)),
 	})
 }
@@ -70,4 +75,22 @@ func TestABacklogsEndDatesItsStartHoweverSlowlyItComes(t *testing.T) {
 			})
 		})
 	}
+}
+
+// The same step again. The backlog takes 30 minutes, and brings more in its middle than a look can hold.
+func TestABacklogsEndDatesItsStartHoweverMuchItBrings(t *testing.T) {
+	const returns, ends = 300, 300 + 30*60
+	story(t, func(f *farm) {
+		sent := sample.Time(0)
+		for s := sample.Time(1); s < ends+120; s++ {
+			f.runUntil(s)
+			for (s <= 5 || s >= returns) && sent < min(s, max(5, 5+(s-returns)*ends/(ends-returns))) {
+				if f.sendField(sent, 8*min(1, sent/10)); 15*60 <= sent && sent < 17*60 {
+					f.sendDensely(f.span(sent, sent+1).To+8*second, 9000)
+				}
+				sent++
+			}
+		}
+		f.wantTrueTimes(ends + 100)
+	})
 }

@@ -60,6 +60,9 @@ func (c *channel) watchLogged(had, latest []log.Entry) {
 		since := news[len(news)-1].Arrived - habitFrom // A change may be far older.
 		news = slices.DeleteFunc(news, func(e *log.Entry) bool { return e.Arrived < since || !c.dates.note(e) })
 	}
+	if len(news) > 0 && c.isOfAnEndedBacklog(news[len(news)-1]) { // What proved it went to other edges.
+		news = nil
+	}
 	if !slices.ContainsFunc(news, func(e *log.Entry) bool { return !dating.OnTime(e.Arrived-e.Span.To, 0) }) {
 		if c.shape.OnChange {
 			c.watch = c.feed.Watch()
