@@ -78,4 +78,6 @@ Memory is still one step's. `TestABacklogsEndDatesItsStartHoweverMuchItBrings` f
 
 **Cost.** Snapshots of that turbine wait until all steps have moved. That was not timed at full size, nor tried on real processes.
 
+The limit is gone from the promises.
+
 **Left, by reading.** A stall that covers a whole step leaves the samples before it `unverified`, if the rest brings over 8 MiB. A step back in such a span, beside a fast clock, is dated by its own 12 minutes alone.

@@ -14,7 +14,7 @@ With "No wrong answer", what is left concerns only tests, cost or reach. Open on
 | [sign-late](sign-late.md) | a late sign of life dates a silence up to 1 s late | Open |
 | [held-silence](held-silence.md) | silences ring for gateways that the farm holds back | Mended |
 | [sec-1](sec-1.md) | a credential that is used at a farm works at headquarters | Open |
-| [slow-not-dated](slow-not-dated.md) | after a failover, a slow sensor's record is `not_dated` | Open |
+| [slow-not-dated](slow-not-dated.md) | after a failover, a slow sensor's record is `not_dated` | Mended |
 | [steady-step](steady-step.md) | a steady sensor's record lists no step of its clock | Open |
 | [backlog-bytes](backlog-bytes.md) | samples cross the link again | Mended in part |
 | [small-words](small-words.md) | small faults of the tools and pages | Mended in part |
@@ -114,7 +114,7 @@ With "No wrong answer", what is left concerns only tests, cost or reach. Open on
 | [seed-71310176](seed-71310176.md) | an hour's step back inside a backlog takes 10 s to date | Mended |
 | [lever-poll](lever-poll.md) | a returning edge's Modbus answers replace some that were saved | Open |
 | [seed-71321201](seed-71321201.md) | a switch is unsure as `farm_restarted`, though one edge kept running | Open |
-| [K11](K11.md) | re-dating a fast clock's backlog withdraws confirmed alerts | Mended, up to a stated limit |
+| [K11](K11.md) | re-dating a fast clock's backlog withdraws confirmed alerts | Mended |
 | [frozen-taker](frozen-taker.md) | a field gateway's alerts wait until it leaves a frozen edge | Open |
 | [seed-32000253](seed-32000253.md) | alerts name input as missing, on a clock that is just 2 s slow | Mended |
 | [left-204](left-204.md) | A true silence can be withdrawn, and raised again with another id | No fix is possible |
@@ -262,7 +262,7 @@ With "No wrong answer", what is left concerns only tests, cost or reach. Open on
 | [seed-72010128](seed-72010128.md) | a flush under a gateway's new name was listed as ambiguous | Mended |
 | [seed-72010304](seed-72010304.md) | a switch was unknown if its gateway resent samples under a new name | Mended |
 | [seed-72010349](seed-72010349.md) | a sensor that paused just after a step forward was called `as_sent` | Mended |
-| [seed-72011164](seed-72011164.md) | a switch's change that had been moved came back after a blackout | Mended in part |
+| [seed-72011164](seed-72011164.md) | a switch's change that had been moved came back after a blackout | Mended |
 | [seed-74000784](seed-74000784.md) | a span of a snapshot by hand crossed again after its acknowledgement | Mended |
 | [series-drawn](series-drawn.md) | three ways in which a switch's value depended on when it was read | Mended |
 | [slow-hold](slow-hold.md) | a ten-minute sensor with jitter never met a `for` on trends | Mended |
@@ -1109,7 +1109,8 @@ With "No wrong answer", what is left concerns only tests, cost or reach. Open on
 | [overtaken-flush](overtaken-flush.md) | a step far back within one flush passes for a backlog | Mended |
 | [outside-9](outside-9.md) | an empty file took away all of a farm's settings | Mended |
 | [plug-22](plug-22.md) | behind a busy bridge, a live retained message is dropped | Mended |
-| [tally-2](tally-2.md) | a short pause makes a switch unknown if it is in another lane | Mended |
+| [offset-ghost](offset-ghost.md) | an admin's offset raises and withdraws a second alert | Mended |
+| [lane-pause](lane-pause.md) | a short pause makes a switch unknown if it is in another lane | Mended |
 | [plug-24](plug-24.md) | declaring a twin makes the farm forget a Sparkplug node's birth | Mended |
 | [plug-25](plug-25.md) | parked data is given up while one of its disks is only away | Mended |
 | [plug-26](plug-26.md) | a step back that only heartbeats show is forgotten when the edge restarts | Mended |

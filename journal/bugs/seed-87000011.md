@@ -19,4 +19,6 @@ Seed 92000841 is the same after a blackout: the step comes 13.6 s after the gate
 **Its fix.** A run that has been on time for 2 s counts as live if a step has cut it short (`isCutShort`). The only other chain to come must begin as it ends, go back, and have just the lag that this explains. A fast clock's backlog goes on instead, or comes in more pieces.
 Of 60,000 drawn gateways, none has more misdated samples than before this and [drawn-815](drawn-815.md)'s fixes.
 
+**Open.** Seed 92000841's alerts still come 5.6 s after they are due. That was not traced, and is the expected failure.
+
 **Tests.** `TestAStepBackOfWholeFlushesKeepsItsAnswer` failed without the first fix. `TestAStepBackInASourcesThirdFlushHasAnAnswer` was an expected failure.
