@@ -6,6 +6,8 @@
 A batch gateway's alert of 52.1 s is due by 69.5 s, and is shown between 72.0 and 73.2 s. No edge leads until the fourth is back.
 
 **What is known.** Another turbine's alert is shown in time, at 69.3 s. The late one is raised before the fourth edge's return in some orders, and after it in others.
-What it waits for was not traced. Its gateway is on the edge with the full disk.
 
-**Open.** No fix was tried. The seed is its test.
+**Cause,** in one order. Its sample had been with its lane's primary since 53.4 s. But that lacked 40.1 to 43.2 s, from just after the fourth edge froze, and a frontier passes a hole only 2.5 s after an edge has last come or gone.
+The starved primary had lengthened its patience, and gave the fourth edge up at 67.9 s, 1.5 s after its power failed. The alert was raised at 70.5 s.
+
+**Open.** A hole that lies far behind later samples need not wait for gateways to find their way. That was not built, since it changes when every rule goes on without input. The seed is its test.

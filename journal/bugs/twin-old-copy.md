@@ -19,3 +19,6 @@ A first copy of the last 30 s is now [given a second disk](../answering-without-
 
 **A second fix,** for a new primary that was not the standby, as when an edge that has returned gets its lane back. The edge that takes a late copy from before then reads all the logs for its first copies, and marks it in the same way (`edge/oldcopies.go`). `TestATwinsCopiesHideNoSilenceAfterAHandBack` failed before.
 That costs a round trip for each such entry, which is awaited as long as its write is. If both edges that have the first copy are out of reach, the later one still shows life. A failover to the standby, and a backlog from a blackout, need none.
+
+**What is left** shows in `TestKnownATwinsCopiesHideNoSilenceWhileTheFirstAreOutOfReach`, an expected failure. Until those edges return, a late copy and a late first sample are the same input.
+To hear neither would invent a silence where the other leg had stopped. After their return the logs can tell, but an entry never changes, so the copies would have to be logged again and voided, as a wrong clock's are. That was not built.
