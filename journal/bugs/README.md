@@ -1164,3 +1164,4 @@ With "No wrong answer", what is left concerns only tests, cost or reach. Open on
 | [unseen-pulse](unseen-pulse.md) | a switch stays at a pulse's value if a takeover's look at the logs times out | Mended |
 | [outside-4](outside-4.md) | one slow OPC UA node delays the whole turbine, and raises a false silence | Mended |
 | [depot-1](depot-1.md) | `retire` lets go of an edge that read turbines while the others were off | Mended |
+| [bypassed-vouch](bypassed-vouch.md) | a new primary restates an old value, though a change went round it | Mended |

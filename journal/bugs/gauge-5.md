@@ -13,3 +13,5 @@ A line write on a new connection now takes a turn at the gate, which a live one 
 `TestLiveWritesOnNewConnectionsGetPastABacklogOnASlowPath` and `TestLiveGatewaysFollowOneAnotherIntoAnEdgeThatOwesAnswers` fail without that. It was not played on real processes.
 
 A batch or MQTT gateway with a backlog still takes a round trip of its own, and so does one that sends nothing. Those behind it wait for that.
+`TestKnownALiveGatewayWaitsForNoOthersBacklogAtTheDoor` is expected to fail: a live gateway waits 18 s behind five.
+Until it is let in, nothing shows whether a gateway is live. Batch gateways could take a turn at the gate instead, as line writes do. That was not built, since a batch that waits too long goes without one, which is the loop that the door ends.

@@ -22,4 +22,6 @@ A test of the second found that late samples just before a chain stayed `unverif
 
 At full size on 18 cores, gateways had never caught up. With those mended they did so in 63 s, and the last held alert came after 167 s. That is one run, and its goal is 15 s. On [three more seeds](../speed-of-0.7.0.md#against-060), with fewer cores to spare, line gateways had not caught up after 170 s.
 
-**Left.** Each new owner of a task reads the outage again, and each edge that returns makes new owners. A review reads its rule's whole warm-up, however short the late span. [What stands in the way](../backlogs-beside-live.md#what-stands-in-the-way) has the counts.
+**Live samples cost more while tasks were behind,** and the ledger went through all alerts for each report. [backlog-first](../backlog-first.md) has those fixes, their tests and their counts.
+
+**Left.** Each new owner of a task reads the outage again, and each edge that returns makes new owners. A review reads its rule's whole warm-up, however short the late span. [What stands in the way](../backlog-first.md#what-stands-in-the-way) has the counts.
