@@ -1110,6 +1110,7 @@ With "No wrong answer", what is left concerns only tests, cost or reach. Open on
 | [outside-9](outside-9.md) | an empty file took away all of a farm's settings | Mended |
 | [plug-22](plug-22.md) | behind a busy bridge, a live retained message is dropped | Mended |
 | [offset-ghost](offset-ghost.md) | an admin's offset raises and withdraws a second alert | Mended |
+| [twin-order](twin-order.md) | a lagging leg's copies mark a switch `order_unknown` | Mended |
 | [lane-pause](lane-pause.md) | a short pause makes a switch unknown if it is in another lane | Mended |
 | [plug-24](plug-24.md) | declaring a twin makes the farm forget a Sparkplug node's birth | Mended |
 | [plug-25](plug-25.md) | parked data is given up while one of its disks is only away | Mended |

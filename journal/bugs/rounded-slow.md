@@ -56,6 +56,8 @@ To spread a second's samples over it would let all else treat them as exact. Tha
 **The limit.** The count proves nothing in a second that lacks samples, so a copy out of turn is kept there, unless its message shows that it begins the second. In one with more than the rate allows, a return can pass for a copy: if it is another edge's first sample, or two values return in a row.
 Records list each such second, and say that an equal sample is there once. A whole message that repeats the latest samples is a resend, as on any gateway.
 
+**Keeping both in an overfull second** was weighed again, and not built. An edge that a gateway has left delivers its old message late, which is that very input. So one frozen edge would double samples, to spare a return that needs a sensor above its rate and a change of edge at once.
+
 **Tests.** `TestTheRateTellsCopiesFromReturnsInARoundedTime`, `TestOneEntryMayHaveBothLegs`, `TestARoundedTimeIsNotSettledWhileAnEdgeMayHaveMoreOfIt`, `TestRoundedStampsAreASecondApart`, `TestALegThatLagsDoesNotMarkWhatCameOnTime`, `TestBirthsAheadOfRoundedStampsMarkNothing`, `TestARoundedSampleThatEqualsOneOfTheFirstRunStaysWithItsMessage`, `TestNoSilenceHoldsTheSamplesOfARoundedTime`,
 `TestATwinsMovedSampleReplacesWhatWasRecordedBesideALaterOne`, `TestASeamSetsNoPaceForRoundedTimes`, `TestAStepBackWithinARoundedSecondShowsByTheNextFlush`,
 `TestTheRestOfARoundedSecondIsGivenOrLiesInAHole`, `TestAFirstRunsCopyDoesNotVouchForTheSameValueInASecond`, `TestALaggingLegsCopiesOfRoundedTimesAreNotHeard`, and the simulation's `rounded_test.go`.

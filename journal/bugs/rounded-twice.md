@@ -29,6 +29,8 @@ Sweeps found four more. Printing the log's entries beside the samples taken show
 | 87500012 | One twice, after a step back | The second run had the first one's value there. One leg sent that alone, so only the other's was moved | It goes with its copy (`keepWithCopies`) |
 | 87500100 | One twice, after a step back | Both legs' entries had one arrival, so one's second run led on to the other's first | Dating sets them 1 ns apart (`stamped.unpack`) |
 
+Seed 87637102 then fails at a later second. Both legs resend its first sample at its end, within one message. That is the input of eleven samples with a value's return, so both are kept: the limit of [rounded-slow](rounded-slow.md).
+
 See also [twin-old-copy](twin-old-copy.md) and [rounded-overtaken](rounded-overtaken.md).
 
 **Tests.** `TestAnEntryWithTwoArrivalsCountsOnce`, `TestALegThatResendsOutOfTurnGoesByOneWithJustTheWholeSecond`,

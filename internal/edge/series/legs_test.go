@@ -7,8 +7,10 @@ import (
 	"testing"
 
 	"github.com/windsnap/windsnap/internal/edge/dating"
+	"github.com/windsnap/windsnap/internal/edge/lastvalue"
 	"github.com/windsnap/windsnap/internal/edge/log"
 	"github.com/windsnap/windsnap/internal/sample"
+	"github.com/windsnap/windsnap/internal/snapshot/records"
 )
 
 var legA, legB = LegOf(1), LegOf(2)
@@ -216,6 +218,28 @@ func TestALegThatResendsOutOfTurnGoesByOneWithJustTheWholeSecond(t *testing.T) {
 		points := pointsOf(s.read(between(second-1, 2*second-1)).Runs, 0)
 		if len(points) != 10 || !slices.IsSortedFunc(points, func(a, b sample.Point) int { return int(a.Value - b.Value) }) {
 			t.Errorf("the second has %+v", points)
+		}
+	}
+}
+
+// The gateway has only heartbeats, and one leg is 10 s behind. Its copy of the last change but one comes after the last.
+func TestALaggingLegsCopyLeavesTheOrderOfChangesKnown(t *testing.T) {
+	for leg, wantsMark := range map[Leg]bool{LegOf(2) | laggingLeg: false, LegOf(1): true} {
+		s := story{shape: switches}
+		s.send(0, Reading{Time: t0, Gateway: 7, Mode: Follow})
+		s.live(30*second, between(0, 30*second), 7)
+		on, off := says(5*second, 1), says(8*second, 0)
+		on.Gateway, off.Gateway = 7, 7
+		on.SetLeg(LegOf(1))
+		off.SetLeg(LegOf(1))
+		s.send(5*second, on)
+		s.send(8*second, off)
+		on.Traits = lastvalue.Unguided
+		on.SetLeg(leg)
+		s.send(15*second, on)
+		isMark := func(c records.Caveat) bool { return c.Unsure == records.OrderUnknown }
+		if got := s.read(between(16*second, 17*second)).Caveats; slices.ContainsFunc(got, isMark) != wantsMark {
+			t.Errorf("after leg %x, the caveats are %+v", leg, got)
 		}
 	}
 }

@@ -107,9 +107,14 @@ func (g *group) bearsFrom(r *Reading) sample.Time {
 // addReport takes a change. A will says nothing of what the source has now.
 func (s *sensor) addReport(l *logged) {
 	s.hasWill = s.hasWill || l.isWill()
-	if !l.isWill() {
-		s.value.Add(l.notice(lastvalue.Report))
+	if l.isWill() {
+		return
 	}
+	report := l.notice(lastvalue.Report)
+	if l.lags() { // Its edge could not tell that from a clock's step, and its primary could.
+		report.Traits &^= lastvalue.Unguided
+	}
+	s.value.Add(report)
 }
 
 // SignOfLife returns the Alive notice for part of its entry's span. One with no Value is for all of that.
