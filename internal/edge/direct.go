@@ -50,6 +50,7 @@ func (e *Edge) newReaders() *direct.Readers {
 		Cores:         e.opts.Cores,
 		Yield:         yield,
 		IsClockFarOff: e.mesh.IsClockFarOff,
+		Boot:          e.boot,
 		Ask: func(ctx context.Context, edge string) (map[direct.ID]direct.Status, error) {
 			return statuses.Call(ctx, edge, struct{}{})
 		},

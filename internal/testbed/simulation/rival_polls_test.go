@@ -13,6 +13,7 @@ import (
 	"github.com/windsnap/windsnap/internal/catalog"
 	"github.com/windsnap/windsnap/internal/edge/ingest/direct"
 	"github.com/windsnap/windsnap/internal/edge/ingest/modbus"
+	"github.com/windsnap/windsnap/internal/sample"
 )
 
 // restless is a way to a controller whose meter is different for each edge, as one that moves between their polls is.
@@ -59,6 +60,27 @@ func TestTheFirstPollsOfAnEdgeThatWasCutOffReplaceNoSavedOnes(t *testing.T) {
 				if now := look(); saved.State != "complete" || now.Revision != saved.Revision {
 					r.Errorf("it was %s in revision %d, and is %s in revision %d", saved.State, saved.Revision, now.State, now.Revision)
 				}
+			})
+		})
+	}
+}
+
+// An edge that is cut off can't ask whether others have made the polls that it misses.
+func TestWhatAnEdgeMissesWhileItIsCutOffIsNoGap(t *testing.T) {
+	for _, kind := range []troubleKind{slowAnswers, hangs, unreachable} {
+		t.Run(string(kind), func(t *testing.T) {
+			t.Parallel()
+			synctest.Test(t, func(t *testing.T) {
+				run, finish := newRun(t, &script{seed: firstOfTurbines + 1, hq: 1, farms: 1, edges: 3, turbines: 3})
+				defer finish()
+				r := &readRun{run: run, controllers: controllers{origin: run.origin, open: sample.Spans{{From: 14 * second, To: 24 * second}}}, end: 36 * second}
+				r.controllers.troubles = []trouble{{kind, "f1-edge-1", sample.Span{From: 19 * second, To: 21500 * milli}}}
+				r.add(fault{kind: isolate, at: 15 * second, length: 17 * second, farm: 1, machine: 1})
+				run.protocols = r.protocols
+				r.build()
+				r.commission()
+				r.perform()
+				r.checkAll()
 			})
 		})
 	}

@@ -57,7 +57,11 @@ func (r *reader) compare(ctx context.Context, from, to int, isWanted func(sensor
 		}
 	}
 	searches := r.searchesFor(messages, own, isTakeover || hasFirstValues)
-	if r.gather(ctx, searches); isTakeover {
+	patience := gatherPatience
+	if r.isPast {
+		patience = recoveryPatience
+	}
+	if r.gather(ctx, searches, patience); isTakeover {
 		r.relook.note(searches)
 	}
 	logged, made := r.farmsIn(searches, own)

@@ -105,11 +105,7 @@ func (s *Sensor) placeInLogs(own []Reading, first, last *held, clocks []records.
 }
 
 // gather makes the searches side by side, so that an edge which hangs is waited for once.
-func (r *reader) gather(ctx context.Context, searches []*search) {
-	patience := gatherPatience
-	if r.isPast {
-		patience = recoveryPatience
-	}
+func (r *reader) gather(ctx context.Context, searches []*search, patience time.Duration) {
 	ctx, cancel := context.WithTimeout(ctx, patience)
 	defer cancel()
 	var reads sync.WaitGroup

@@ -60,6 +60,7 @@ func (r *reader) look(ctx context.Context, v *rivals, now sample.Time) {
 		r.standsIn = r.standsIn || r.share == ""
 	}
 	r.checkExcuses(ctx, v, now)
+	r.checkRegrets(ctx, v, now)
 	r.noteSecured(v)
 	r.release(now)
 }

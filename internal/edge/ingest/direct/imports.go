@@ -138,6 +138,7 @@ func (s *Sensor) isReadAs(other *Sensor) bool {
 func (r *reader) refit(next *Device, c change) {
 	r.latest, r.lastChange = moved(r.latest, c), moved(r.lastChange, c)
 	r.disputes, r.elsewhere, r.made = moved(r.disputes, c), moved(r.elsewhere, c), moved(r.made, c)
+	r.regrets = regrets{}
 	owed := maps.Clone(r.owed)
 	clear(r.owed)
 	for was, place := range c.places {

@@ -61,6 +61,7 @@ type reader struct {
 	tookOver, lag sample.Time
 	epoch         uint64
 	relook        relook
+	regrets       regrets
 	hasVouched    bool // On this connection.
 	standsIn      bool // It has had to copy, and has heard no writer since.
 	// lastChange has the latest time among each sensor's changes since it was vouched for, or zero until it is.
@@ -284,7 +285,9 @@ func (r *reader) end(ctx context.Context, heard sample.Time) {
 	r.mu.Unlock()
 	if r.hasVouched {
 		// The last message's changes came to the farm after they were heard.
-		r.doubt(ctx, r.vouched, r.unread, slices.Compact([]sample.Time{min(r.completed, heard), heard, max(heard, r.wrote)})...)
+		times := slices.Compact([]sample.Time{min(r.completed, heard), heard, max(heard, r.wrote)})
+		r.regretDoubts(times)
+		r.doubt(ctx, r.vouched, r.unread, times...)
 	}
 	if r.hasVouched, r.standsIn, r.ended = false, false, heard; r.outdatedAt != 0 {
 		r.hangUp()
@@ -298,7 +301,7 @@ func (r *reader) leaveIfReplaced(v *rivals, now sample.Time) {
 		r.hangUp()
 	} else if v.isPlaced {
 		r.placedAt = now
-	} else if v.allSettled && v.higher.Writing && r.share == "" && !vouchedLast || !r.status().Writing && now-r.placedAt > successorPatience {
+	} else if v.allSettled && v.higher.Writing && r.share == "" && !vouchedLast && r.regrets.list == nil || !r.status().Writing && now-r.placedAt > successorPatience {
 		r.hangUp()
 	}
 }

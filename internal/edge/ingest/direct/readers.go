@@ -26,6 +26,8 @@ const lookEvery = 150 * time.Millisecond
 type Options struct {
 	Inputs *field.Inputs
 	Ledger Ledger
+	// Boot is the process's, by which its entries go.
+	Boot uint64
 	// Spool is that folder's path on FS.
 	FS    vfs.FS
 	Spool string

@@ -110,26 +110,31 @@ func (r *reader) rivals(now sample.Time) rivals {
 }
 
 // lead is for polls, of which the later view's stands. Edges that are parted poll in one view until the farm has dropped some.
-// So an edge that hears most others, but not all, polls as in the next view, and one that doesn't as in the last.
+// So an edge that hears only most others polls as in the next view, and one that doesn't as in the last.
 func (r *reader) lead() int {
 	if r.Protocol != catalog.Modbus || r.isPast {
 		return 0
 	}
+	return r.standing()
+}
+
+// standing is 0 while its edge hears all that the farm counts on, 1 if it hears most of the farm's, and else -1.
+func (r *reader) standing() int {
 	table, isHealthy, now := r.all.Table(), r.all.Inputs.Sink.Healthy(), sample.Now()
 	r.all.mu.Lock()
 	defer r.all.mu.Unlock()
-	heard, lead := 0, 0
+	heard, standing := 0, 0
 	for edge, member := range table.View.Edges {
 		if p := r.all.peers[edge]; edge == table.Self || p != nil && now-p.asked <= inHandFor {
 			heard++
 		} else if member.Role != state.Down {
-			lead = 1
+			standing = 1
 		}
 	}
 	if !isHealthy || 2*heard <= len(table.View.Edges) {
 		return -1
 	}
-	return lead
+	return standing
 }
 
 // add takes another reader's status, which goes by the same places if it is alike.

@@ -130,7 +130,11 @@ func (b *batch) add(r Reading, mode field.Mode, born sample.Time) {
 	case r.Initial && !b.Sensors[r.Sensor].OnChange:
 		mode = field.Birth
 	}
-	if b.hasRoom() {
+	switch {
+	case !b.hasRoom():
+	case mode == field.LostAfter && b.mayRegret():
+		b.addLoss(r)
+	default:
 		b.write.Add(0, b.part, b.names[r.Sensor], field.Reading{Time: r.Time, Value: r.Value, Quality: r.Quality, Mode: mode, Born: born, Lag: b.bornLag, Status: r.Status, Age: r.Age, Session: b.session})
 	}
 }
