@@ -249,7 +249,7 @@ func (e *Edge) wire(ctx context.Context) {
 	e.readers = e.newReaders()
 	e.sources = source.New(source.Options{
 		Self: e.name, Mesh: e.mesh, Backlogs: e.backlogs, Keeper: e.keeper, Ledger: e, Presence: e.presence, Unlisted: e.tellUnlisted,
-		Gaps: e.explainedGaps, LoggedThrough: e.loggedThrough,
+		Gaps: e.explainedGaps, LoggedThrough: e.loggedThrough, Orphaned: e.readers.Orphaned,
 	})
 	e.runner = flow.NewRunner(ctx, e.name, flowFarm{e})
 	e.prefixes = prefix.New(ctx, prefix.Options{Self: e.name, Mesh: e.mesh, Farm: flowFarm{e}, Tasks: e.runner})

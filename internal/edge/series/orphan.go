@@ -12,6 +12,8 @@ import (
 type Birth struct {
 	lastvalue.Connection
 	sensor int
+	// EndsAlone says that the value may end as one that only its taker saw.
+	EndsAlone bool
 }
 
 // Births returns those that no carry has seen end, and the time of the last carry, or zero.
@@ -30,7 +32,7 @@ func Births(had []log.Entry, shape Shape) (open []Birth, carried sample.Time) {
 				c.Heard = max(c.Heard, arrivals[c.Taker][n-1])
 			}
 			if c.Replaced > carried || c.Outlived {
-				open = append(open, Birth{c, i})
+				open = append(open, Birth{c, i, g.sensors[i].endsAlone(&c)})
 			}
 		}
 	}
@@ -40,6 +42,39 @@ func Births(had []log.Entry, shape Shape) (open []Birth, carried sample.Time) {
 // Doubt returns the notice that ends the connection, given a time at which its taker was still alive.
 func (c *Birth) Doubt(alive sample.Time) Reading {
 	return loggedOf(new(c.End(alive)), c.sensor).Reading
+}
+
+// Excuse returns the notice that voids such a Doubt, for a value that another connection has gone on reading until it vouched.
+func (c *Birth) Excuse(alive sample.Time) Reading {
+	n := c.End(alive)
+	n.Kind = lastvalue.Unbind
+	return loggedOf(&n, c.sensor).Reading
+}
+
+// endsAlone reports whether no other process has the value of a connection's last change, or has vouched well after that.
+func (s *sensor) endsAlone(c *lastvalue.Connection) bool {
+	var own, others *logged
+	for _, list := range [][]logged{s.kept, s.resends} {
+		for i := range list {
+			if l := &list[i]; l.entry.Taker == c.Taker && l.arrived < c.Replaced && (own == nil || l.Farm() > own.Farm()) {
+				own = l
+			}
+		}
+	}
+	if own == nil {
+		return false
+	}
+	for _, list := range [][]logged{s.kept, s.resends} {
+		for i := range list {
+			if l := &list[i]; l.entry.Taker != c.Taker && l.Farm() <= own.Farm()+s.sampledWithin && (others == nil || l.Farm() > others.Farm()) {
+				others = l
+			}
+		}
+	}
+	hasVouched := func(n lastvalue.Notice) bool {
+		return n.Kind == lastvalue.Affirm && n.Entry.Taker != c.Taker && own.Farm()+AliveGap < n.Time && n.Time < c.Replaced
+	}
+	return (others == nil || !others.agrees(&own.Reading)) && !slices.ContainsFunc(s.value.Notices(), hasVouched)
 }
 
 // Unbinds returns, by sensor, the notices that a function gives.

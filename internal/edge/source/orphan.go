@@ -87,10 +87,28 @@ func (c *channel) findOrphans(ctx context.Context, had []log.Entry) (found orpha
 		case t.inView(b.Taker) || !led:
 			found.undecided = true
 		default:
-			found.doubts = append(found.doubts, b.Doubt(alive))
+			c.endOrphan(&found, &b, alive)
 		}
 	}
 	return found
+}
+
+// endOrphan takes a birth whose process was alive at some time, and has gone.
+func (c *channel) endOrphan(found *orphans, b *series.Birth, alive sample.Time) {
+	doubt := b.Doubt(alive)
+	var isRead, mayVouch bool
+	if c.Orphaned != nil {
+		isRead, mayVouch = c.Orphaned(c.group, doubt.Gateway, doubt.Time)
+	}
+	switch isReplaced := b.Replaced != sample.Forever; {
+	case !isRead || b.EndsAlone || !isReplaced && !mayVouch:
+		found.doubts = append(found.doubts, doubt)
+	case !isReplaced: // It is looked at again in a second.
+		found.undecided = true
+		c.takers.changed.Store(true)
+	default:
+		found.doubts = append(found.doubts, doubt, b.Excuse(alive))
+	}
 }
 
 // lastKnownAlive is for a birth whose process this one has never had in reach.

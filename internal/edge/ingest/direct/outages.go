@@ -57,15 +57,24 @@ func (id ID) outage(cause string) state.Outage {
 	return state.Outage{Turbine: id.Turbine, Protocol: id.Protocol, Cause: cause}
 }
 
+// deviceOf reports false for a kind that no edge reads itself.
+func (all *Readers) deviceOf(g sample.Group) (_ ID, isRead bool) {
+	kinds := all.Table().Catalog.Kinds
+	switch {
+	case int(g.Kind) >= len(kinds):
+	case len(kinds[g.Kind].Nodes) > 0:
+		return ID{Turbine: g.Turbine, Protocol: catalog.OPCUA}, true
+	case len(kinds[g.Kind].Registers) > 0:
+		return ID{Turbine: g.Turbine, Protocol: catalog.Modbus}, true
+	}
+	return ID{}, false
+}
+
 // Gaps returns those that the connections have had in a group's samples, each with its Cause as its Detail. The vaguest come first.
 func (all *Readers) Gaps(g sample.Group) (list []records.Gap) {
-	kinds := all.Table().Catalog.Kinds
-	id := ID{Turbine: g.Turbine, Protocol: catalog.OPCUA}
-	switch {
-	case int(g.Kind) >= len(kinds) || len(kinds[g.Kind].Nodes)+len(kinds[g.Kind].Registers) == 0:
+	id, isRead := all.deviceOf(g)
+	if !isRead {
 		return nil
-	case len(kinds[g.Kind].Nodes) == 0:
-		id.Protocol = catalog.Modbus
 	}
 	listed := all.listedOutages()
 	all.mu.Lock()

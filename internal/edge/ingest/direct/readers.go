@@ -64,7 +64,7 @@ type Readers struct {
 	relieved map[ID][]Status
 	peers    map[string]*peer
 	gaps     map[ID]gaps // Of all edges' connections.
-	// unsettled is Status.Unsettled for what has been written of an earlier process's messages.
+	// unsettled is Status.Unsettled for what has been written of an earlier process's messages, or of one that has gone.
 	unsettled map[ID]sample.Time
 }
 

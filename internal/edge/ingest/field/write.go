@@ -104,8 +104,12 @@ func (in *Inputs) NewWrite(protocol string, who trust.Identity) (*Write, error) 
 	}, nil
 }
 
-// gateway names the sender by its record and protocol, which outlast its connections and credentials, and are the same on every edge.
-func (w *Write) gateway() uint32 { return crc32.ChecksumIEEE([]byte(w.protocol+" "+w.who.Name)) | 1 }
+// GatewayOf numbers a sender by its protocol and record, which outlast its connections and credentials, and are the same on every edge.
+func GatewayOf(protocol, name string) uint32 {
+	return crc32.ChecksumIEEE([]byte(protocol+" "+name)) | 1
+}
+
+func (w *Write) gateway() uint32 { return GatewayOf(w.protocol, w.who.Name) }
 
 // Len is the number of samples added.
 func (w *Write) Len() int { return w.count }
