@@ -31,7 +31,7 @@ Once the backlog is in, the past does take most of the time: fetches and reviews
 | 2 | Switches are lulled even if their values are unsure, as all are after a blackout (`series/lull.go`) | They had taken an eighth of the edges' time. In its test, from 4% of the time lulled to over half | `TestSwitchesThatAreUnsureAreLulledToo` |
 | 3 | While more of its backlog is being listed, a review that has yet to begin goes behind all other work on the past (`flow/urgency.go`) | On a full edge, 20 s or 200 s that come a second at a time are read once, with three reviews' warm-ups at most | `TestOnABusyEdgeABacklogThatTricklesInIsReadAboutOnce` |
 | 4 | The ledger keeps its alerts in a line with their scopes, and looks none up by its id (`state/lineup.go`) | `BenchmarkReportOfABacklog` went from 23 to 16 ms, once each on busy cores | Each command of the ledger's tests is also applied to an edge without that line |
-| 5 | While the farm is 5 s behind, an edge waits 0.1 s for each other edge before it brings a report forward | Ten edges make ten reports a second, where they could make forty. Not measured | None of its own |
+| 5 | While the farm is 5 s behind, an edge waits 0.1 s for each other edge before it brings a report forward | One of ten edges made 13 reports in 3 s, and now makes 5 at most | `TestEachOfTenEdgesThatAreFarBehindReportsAboutOnceASecond` |
 | 6 | Gateways that send live samples first get [a chance](bugs/live-first.md), with a processor | From none of a backlog to all of it, in virtual time | `TestWorkOnThePastKeepsNoLiveFirstGatewayFromItsBacklog` |
 
 **Together,** in one pair of runs side by side with 21 turbines, of which the host withheld 15%. Seconds count from the blackout, and the last gateways returned at 70.
@@ -48,6 +48,17 @@ Once the backlog is in, the past does take most of the time: fetches and reviews
 
 The link set the pace of that last row, and the second run also lost some seconds of it to a change of leader. But an earlier pair had its pictures later too, on fewer cores. Work on the past and a gateway's processor both go ahead of snapshots, so it may be a real cost. It was not traced.
 With 24 turbines and 30% withheld, both builds took in less than their gateways made.
+
+## At full size
+
+Each is one unchecked run on ten separate edges of two cores, of which the edge's own process got about 1.2. A calm one used 0.45. Seconds count from the story's start, and the last gateways returned at 132.
+
+| Changes | Gateways that send live samples first | Applying the ledger | The storms' pictures |
+|---|---|--:|---|
+| 1, and 6 with no processor | None of 31 had sent any of its backlog at 225 | 20% | |
+| All, and no slow edge's work is moved while the others are full | All had caught up at 310 | 12% | Open at 350 |
+
+So the farm comes back, and takes three minutes where the goal is 15 s. At 320 s fetches had 23% of the edges' time, and half of the logs' reading was of parts that are read for each kind, or whole and soon forgotten (`log/warm.go`). One edge peaked at 2,460 MiB, so that cache was not made larger.
 
 ## Costs
 

@@ -73,3 +73,21 @@ func TestTheMiddleOfABacklogIsReportedOnceASecond(t *testing.T) {
 		}
 	})
 }
+
+// Every edge applies each.
+func TestEachOfTenEdgesThatAreFarBehindReportsAboutOnceASecond(t *testing.T) {
+	ten := []string{"a", "b", "c", "d", "e", "f", "g", "h", "i", "j"}
+	storyOf(t, ten, func(f *farm) {
+		hole, reports := f.leaveHole(true), map[uint64]bool{}
+		for range 30 {
+			f.machines["a"].Arrived(new(edgetest.Batch(1, sample.Span{From: sample.Now() - 4*second, To: sample.Now() - 3*second})))
+			f.machines["a"].Arrived(new(edgetest.Batch(1, sample.Span{From: hole.From, To: hole.From + second/5})))
+			time.Sleep(100 * time.Millisecond)
+			_, index := f.late()
+			reports[index], hole.From = true, hole.From+second/5
+		}
+		if len(reports) > 5 {
+			t.Errorf("one of ten edges has made %d reports in 3 s", len(reports))
+		}
+	})
+}
