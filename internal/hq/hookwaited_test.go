@@ -1,10 +1,12 @@
 package hq_test
 
 import (
+	"encoding/json"
 	"net/http"
 	"testing"
 	"time"
 
+	"github.com/windsnap/windsnap/api"
 	"github.com/windsnap/windsnap/internal/base/must"
 	"github.com/windsnap/windsnap/internal/sample"
 	"github.com/windsnap/windsnap/internal/snapshot/assemble"
@@ -77,4 +79,28 @@ func TestWhatBefellAFloodsAlertsOneByOneIsAllNamed(t *testing.T) {
 			})
 		})
 	}
+}
+
+// Late input takes back the first twenty ends, which then come again.
+func TestAPartOfASplitEventSharesNoIDWithALaterOne(t *testing.T) {
+	inBubble(t, 3, 1, func(r *rig) {
+		c := r.onCall(model.Webhook{Events: []string{api.HookAlertCleared}})
+		alerts, at := c.raise(40), sample.Now()
+		end := func(a *records.Alert) { at += 2 * sample.Second; a.Cleared = at }
+		c.f.wait(3 * time.Minute)
+		c.change(alerts, end)
+		bodies := c.after(5 * time.Second)
+		c.change(alerts[:20], func(a *records.Alert) { a.Cleared = 0 })
+		c.f.wait(5 * time.Second)
+		c.change(alerts[:20], end)
+		ids := map[string]bool{}
+		for _, body := range append(bodies, c.after(5*time.Second)...) {
+			var d api.Delivery
+			c.check(json.Unmarshal(body, &d))
+			ids[d.ID] = true
+		}
+		if len(ids) != 3 {
+			t.Errorf("three messages have the ids %v", ids)
+		}
+	})
 }

@@ -6,6 +6,8 @@
 
 **Fix.** An end goes by its own time, and an acknowledgement by its own (`hq/hook/split.go`). For a webhook that pages, an incident still ends as a whole.
 
+A reading then found that each part kept the whole event's count of turns, so that its next event could get the same id. A part now counts its own: `TestAPartOfASplitEventSharesNoIDWithALaterOne`.
+
 **Wrong guess.** That an event's incident shows whether its webhook pages. Gathered events have none, and a paging test failed.
 
 **Test.** `TestWhatBefellAFloodsAlertsOneByOneIsAllNamed`.

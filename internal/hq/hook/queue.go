@@ -100,6 +100,8 @@ type subject struct {
 	repeat bool // For event.Repeat.
 }
 
+func turnsOf(row *index.Row) int { return 1 + row.View().Alert.Rev + row.Retold }
+
 // Note works out what a change of a row is news of, and sets its Retold. Before is nil for a new alert.
 func (n News) Note(before, after *index.Row) {
 	if before != nil {
@@ -128,7 +130,7 @@ func (n News) Note(before, after *index.Row) {
 		after.Retold += max(0, was.Rev+1-is.Rev)
 	}
 	if before.Announced() {
-		about.turns = 1 + is.Rev + after.Retold
+		about.turns = turnsOf(after)
 	}
 	isNew := !before.Announced() && !justRecovered
 	// Its message may have been lost too. A repeat is worth it unless somebody has seen the alert, however short that was.

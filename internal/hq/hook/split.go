@@ -19,14 +19,14 @@ func (c *Config) split(b *archive.Batch, hook *model.Webhook, key []byte, e even
 	if len(e.Alerts) <= notify.Listed || e.Type == api.HookAlertReviewed || e.Type == api.HookAlertAcked && hook.Pages() {
 		return false, nil
 	}
-	happened := map[records.AlertID]sample.Time{}
+	happened, turns := map[records.AlertID]sample.Time{}, map[records.AlertID]int{}
 	for _, id := range e.Alerts {
 		row, err := index.GetRow(c.Archive, id)
 		if err != nil {
 			return false, err
 		}
 		if row.Value != nil {
-			happened[id] = e.timeOf(&row.Value.Alert, hook)
+			happened[id], turns[id] = e.timeOf(&row.Value.Alert, hook), turnsOf(row.Value)
 		}
 	}
 	loads := notify.Loads(e.Alerts, func(id records.AlertID) sample.Time { return happened[id] })
@@ -35,6 +35,12 @@ func (c *Config) split(b *archive.Batch, hook *model.Webhook, key []byte, e even
 	}
 	for i, load := range loads {
 		e.Alerts, e.Came = load, max(1, happened[load[0]])
+		if e.Turns != 0 && !hook.Pages() { // The sum for all of them could be that of this load's next event.
+			e.Turns = 0
+			for _, id := range load {
+				e.Turns += turns[id]
+			}
+		}
 		index.Set(b, binary.BigEndian.AppendUint32(slices.Clip(key), uint32(i)), e)
 	}
 	return true, nil
