@@ -17,7 +17,7 @@ const holdsEvery, holdsPatience = time.Second / 2, 2 * time.Second
 func (e *Edge) watchHolds(ctx context.Context) {
 	for chans.Sleep(ctx, chans.UntilNext(holdsEvery)) {
 		stutters := e.stalls.UnreadSince() < sample.Now()-sample.Time(ingest.LookEvery)
-		e.holds.Look(stutters || e.sched.IsCrowded())
+		e.holds.Look(!e.verdict().Current && (stutters || e.sched.IsCrowded()))
 	}
 }
 
@@ -28,8 +28,11 @@ func (e *Edge) listHolds(ctx context.Context) {
 			continue
 		}
 		for who, spans := range unlisted {
-			key := e.keyOfHold(who)
-			outages[key] = outages[key].Union(spans)
+			hold, sends := e.keysOfHold(who)
+			if outages[hold] = outages[hold].Union(spans); sends.Turbine != 0 {
+				hour := spans[0].From - spans[0].From%sample.Hour
+				outages[sends] = sample.Spans{{From: hour, To: hour + sample.Hour}}
+			}
 		}
 		try, cancel := context.WithTimeout(ctx, holdsPatience)
 		if e.Commit(try, state.Command{Outages: outages}) == nil {
@@ -39,23 +42,16 @@ func (e *Edge) listHolds(ctx context.Context) {
 	}
 }
 
-// keyOfHold has whole lanes, since this edge may not yet have had a gateway's slow kinds.
-func (e *Edge) keyOfHold(who ingest.Held) state.Outage {
+// keysOfHold returns the one under which a hold is listed, and any that says whom that bears on.
+func (e *Edge) keysOfHold(who ingest.Held) (hold, sends state.Outage) {
 	if who.IsStarved {
-		return state.Starved(e.name)
+		return state.Starved(e.name), sends
 	}
-	kinds := who.Kinds
-	if table := e.table.Load(); table != nil {
-		for _, lane := range table.Lanes[who.Turbine] {
-			if lane.Kinds.Meets(who.Kinds) {
-				kinds = kinds.Or(lane.Kinds)
-			}
-		}
-	}
+	var leg string
 	if who.IsTwin {
-		return state.LegHeldBack(e.name, who.Turbine, kinds)
+		leg = e.name
 	}
-	return state.HeldBack(who.Turbine, kinds)
+	return state.HeldBack(who.Gateway, leg), state.Sends(who.Gateway, who.Turbine, who.Kinds)
 }
 
 // loggedThrough returns the time up to which the edge has passed on all that bears on a silence.

@@ -14,10 +14,10 @@
 
 | Held back | When |
 |---|---|
-| One gateway's lanes | It has waited for 1 s, at the door, at the gate or for an answer, and its samples have not kept pace with the clock. That lasts until they do, or for as long again, up to 10 s |
+| The kinds of which one gateway has sent samples | One wait has lasted for 1 s, at the door, at the gate or for an answer, and its periodic samples have not kept pace with the clock. That lasts until they do, or for as long again, up to 10 s |
 | The same | It has stayed with an edge through a freeze, and had sent meanwhile |
 | A twin's | Two edges hold it back |
-| All | Half of the edges are crowded, and have lately been slow to open a connection. In the first story, no handshake ever ends, so no edge learns who is waiting |
+| All | Half of the edges are crowded, get no answer from the ledger in time, and have lately been slow to open a connection. In the first story, no handshake ever ends, so no edge learns who is waiting |
 
 A silence that falls due in a hold waits for its end, and coverage lists that time. One that was found before the ledger knew is judged again, and is not announced while the hold may be going on (`edge/flow/held.go`).
 Holds are stored among the readers' outages, under causes that 0.6.0 keeps and passes over. So no format has changed.
@@ -30,11 +30,16 @@ Holds are stored among the readers' outages, under causes that 0.6.0 keeps and p
 | Let one starved edge speak for all gateways | One slow edge would make every true silence late |
 | List each hold as late input | Every task of silence would be reviewed each second, just when the farm is behind |
 
+**The first version hid true silences,** with no fault at all. An independent test found that within an hour. Short waits added up if they followed each other closely, and only a periodic sample ended them.
+So a gateway of 19 changes a second was held back for good. One that had brought no known sensor stood for the whole farm, and any other for whole lanes, which it may share.
+Now only a single long wait counts, and only for kinds of which some edge that held the gateway has had its samples. The finder's stories pass on real processes, and `TestWhenAGatewayIsHeldBack` has their cases.
+
 **Cost.** A true silence waits too, if its gateway is held back or all are. With all edges stopped for 1.7 s at a time, a dead gateway's came 29 s later than before. One that ends within the hold raises nothing.
-A gateway that falls further behind for good, while it always waits, has its dead sensors' silences put off for good.
+A gateway that falls further behind for good, while each answer takes over a second, has its dead sensors' silences put off for good.
 A silence can still be shown as provisional while its edge is frozen, or the farm has no quorum. It is then withdrawn.
 
-**Not covered,** by reading. An edge that restarts before there is a quorum forgets the holds that it had not listed. The ledger keeps a lane's last 256.
+**Not covered,** by reading. An edge that restarts before there is a quorum forgets the holds that it had not listed. The ledger keeps a gateway's last 256.
+A backlog that falls behind through many waits of under a second is no hold, nor is a wait at the door by a gateway that no holding edge knows. A slow sensor can then still seem silent.
 
 **Tests.** `TestAGatewayThatTheFarmHoldsBackIsNotSilent` and the two stories beside it, `TestWhenAGatewayIsHeldBack`, `TestWhoseSilenceAHoldPutsOff` and `TestAGatewayThatWaitsOutAFreezeWasHeldBackUnlessItHasLeft`.
 The simulation's pause only holds a machine's network, so the freeze was played on real processes: confirmed before, and withdrawn now.

@@ -1,12 +1,18 @@
 package ingest
 
 import (
+	"cmp"
+	"fmt"
 	"maps"
+	"slices"
 	"sync"
 	"time"
 
+	"github.com/cespare/xxhash/v2"
+
 	"github.com/windsnap/windsnap/internal/edge/log"
 	"github.com/windsnap/windsnap/internal/edge/presence"
+	"github.com/windsnap/windsnap/internal/edge/series"
 	"github.com/windsnap/windsnap/internal/net/trust"
 	"github.com/windsnap/windsnap/internal/sample"
 )
@@ -14,10 +20,10 @@ import (
 // A gateway that waits for the farm sends nothing, and seems silent. This file finds when that is the farm's doing.
 
 const (
-	// A gateway is held back once it has waited for heldAfter, with no pause of over waitsJoin, and has not kept pace meanwhile.
-	heldAfter, waitsJoin = sample.Second, 100 * sample.Millisecond
-	// One that is held back stays so until it has kept pace, or has not waited for as long as it had, up to longestRetry.
-	longestRetry = 10 * sample.Second
+	// A gateway is held back once one wait has lasted for heldAfter, in which it has not kept pace.
+	heldAfter = sample.Second
+	// It stays so for as long again as its long waits have gone on, up to longestRetry, or until restOfFlush after it has kept pace.
+	longestRetry, restOfFlush = 10 * sample.Second, 500 * sample.Millisecond
 	// An opening that was slow counts for slowOpeningFor, since gateways try the edges in turn.
 	slowOpeningFor = 30 * sample.Second
 	// mostCallers is far more than a farm has. Beyond it, some are forgotten.
@@ -26,7 +32,8 @@ const (
 
 // Held is whom an edge has held back.
 type Held struct {
-	// Turbine is zero for any, and Kinds empty for all.
+	// Gateway is the same on every edge. It has sent this edge some Kinds of a Turbine, or none if that is zero. Kinds is empty for all.
+	Gateway string
 	Turbine int
 	Kinds   sample.Kinds
 	IsTwin  bool
@@ -76,7 +83,7 @@ func (h *Holds) noteOpening(began sample.Time) {
 	}
 }
 
-// Look takes, twice a second, whether the edge has more work than processors. A slow opening alone may be its client's doing.
+// Look takes, twice a second, whether the edge is too busy to keep up with its farm. A slow opening alone may be its client's doing.
 func (h *Holds) Look(isCrowded bool) {
 	h.mu.Lock()
 	defer h.mu.Unlock()
@@ -143,17 +150,21 @@ func (h *Holds) Listed(listed map[Held]sample.Spans) {
 // Caller is one gateway, over all its connections to the edge. It is safe for concurrent use, and a nil Caller notes nothing.
 type Caller struct {
 	stalls *Stalls
+	name   string
 
 	mu sync.Mutex
-	// turbines is those that it may send for, and brought what it has sent.
-	turbines []int
-	brought  map[int]sample.Kinds
-	isTwin   bool
-	// waits counts those under way, and waited is when there last was one.
-	waits  int
-	waited sample.Time
-	// It has been waiting since some time, or zero. Its samples had then reached reachedThen.
-	since, reached, reachedThen sample.Time
+	// turbines is those that it may send for, and brought the kinds that it has sent. hasSent says that it has had a message read.
+	turbines        []int
+	brought         map[int]sample.Kinds
+	isTwin, hasSent bool
+	seen            map[int]sample.Kinds // Those of its periodic entries.
+	// waits has the start of each that is under way, oldest first. None counts from before served, when it last kept pace.
+	waits  []*sample.Time
+	served sample.Time
+	// Its samples have got to reached. Its pace goes by where they were at some time.
+	reached, reachedThen, then sample.Time
+	// held is from the start of its first long wait, to the end of the time that it gets after its last.
+	held sample.Span
 	// found is its holds up to noted.
 	found sample.Spans
 	noted sample.Time
@@ -174,32 +185,40 @@ func (h *Holds) Caller(who trust.Identity, address string) (c *Caller) {
 			}
 			delete(h.callers, other)
 		}
-		c = &Caller{stalls: h.stalls, turbines: who.Turbines, brought: map[int]sample.Kinds{}}
+		c = &Caller{stalls: h.stalls, name: fmt.Sprintf("%x", xxhash.Sum64String(sender.name+" "+sender.host)), turbines: who.Turbines, brought: map[int]sample.Kinds{}, seen: map[int]sample.Kinds{}}
 		h.callers[sender] = c
 	}
 	return c
 }
 
-// Wait notes that the gateway is waiting for the farm, until done is called.
+// Wait notes that the gateway is waiting for the farm, until done is called. Only a long wait counts, however many others there are.
 func (c *Caller) Wait() (done func()) {
-	c.count(1)
-	return func() { c.count(-1) }
-}
-
-func (c *Caller) count(waits int) {
 	if c == nil {
-		return
+		return func() {}
 	}
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	now := sample.Now()
-	c.advance(now)
-	if c.waits, c.waited = c.waits+waits, now; c.since == 0 && c.waits > 0 {
-		c.restart(now)
+	began := new(sample.Now())
+	if len(c.waits) == 0 && *began > c.held.To {
+		c.reachedThen, c.then = c.reached, *began
+	}
+	c.waits = append(c.waits, began)
+	return func() {
+		c.mu.Lock()
+		defer c.mu.Unlock()
+		now := sample.Now()
+		c.advance(now)
+		c.waits = slices.DeleteFunc(c.waits, func(other *sample.Time) bool { return other == began })
+		if since := max(*began, c.served); now-since >= heldAfter {
+			if since > c.held.To || c.held.From < c.served {
+				c.held.From = since
+			}
+			c.held.To, c.noted = now+min(now-c.held.From, longestRetry), now
+		}
 	}
 }
 
-// Bring takes what a message has come to. A gateway whose samples are fresh, or go on about as fast as the clock, is not held back.
+// Bring takes what a message has come to. A gateway keeps pace unless its samples are old, and go on more slowly than the clock.
 func (c *Caller) Bring(entries ...log.Entry) {
 	if c == nil {
 		return
@@ -209,26 +228,52 @@ func (c *Caller) Bring(entries ...log.Entry) {
 	var reached sample.Time
 	for i := range entries {
 		e := &entries[i]
-		kinds := c.brought[e.Turbine]
-		if e.Flags == 0 { // The others may be dated by their arrival, and name other gateways' kinds.
-			if reached = max(reached, e.Span.To); !e.Kinds.Within(kinds) {
-				kinds = kinds.Or(e.Kinds)
-			}
+		c.learn(e)
+		if c.isTwin = e.Twin; e.Flags == 0 { // A change may have any time.
+			reached = max(reached, e.Span.To)
 		}
-		c.brought[e.Turbine], c.isTwin = kinds, e.Twin
-	}
-	if reached == 0 {
-		return
 	}
 	now := sample.Now()
 	c.advance(now)
+	c.hasSent, c.reached = true, cmp.Or(reached, c.reached)
+	c.reachedThen = cmp.Or(c.reachedThen, reached)
 	gained := max(reached-c.reachedThen, c.reachedThen-reached) // A backlog may come newest first.
-	if c.reached = reached; c.reachedThen == 0 {
-		c.reachedThen, gained = reached, 0
+	if reached == 0 && len(entries) > 0 || now-reached < heldAfter || reached != 0 && gained > (now-c.then)/10*9 {
+		c.served, c.reachedThen, c.then = now, c.reached, now
+		c.held.To = min(c.held.To, now+restOfFlush)
 	}
-	if now-reached < heldAfter || gained >= (now-c.since)/10*9 {
-		c.restart(now)
+}
+
+// learn notes the kinds of which an entry has samples. Its notices and signs of life name other gateways' switches too.
+func (c *Caller) learn(e *log.Entry) {
+	if e.Flags == 0 {
+		if e.Kinds.Within(c.seen[e.Turbine]) {
+			return
+		}
+		c.seen[e.Turbine] = c.seen[e.Turbine].Or(e.Kinds)
 	}
+	kinds := c.brought[e.Turbine]
+	if e.Form == log.Batch {
+		kinds = kinds.Or(e.Kinds)
+	} else {
+		for kind, section := range e.FieldSections {
+			if !kinds.Has(kind) && hasSample(section) {
+				kinds = kinds.Or(sample.KindsOf(kind))
+			}
+		}
+	}
+	if kinds != "" {
+		c.brought[e.Turbine] = kinds
+	}
+}
+
+func hasSample(section []byte) bool {
+	for r := range series.Readings(log.SectionBody(section)) {
+		if r.IsSample() {
+			return true
+		}
+	}
+	return false
 }
 
 // WasUnread takes a time in which the edge was frozen, if the gateway has stayed with it, and had sent meanwhile.
@@ -240,51 +285,37 @@ func (c *Caller) WasUnread(span sample.Span) {
 	}
 }
 
-// restart begins to count afresh.
-func (c *Caller) restart(now sample.Time) {
-	if c.since, c.reachedThen = now, c.reached; c.waits == 0 {
-		c.since = 0
-	}
-}
-
 // advance notes the hold that it is in, up to now.
 func (c *Caller) advance(now sample.Time) {
-	if c.since == 0 {
+	if c.noted > now || c.served > now { // The clock has been put back.
+		c.noted, c.served, c.then, c.held = now, now, now, sample.Span{}
+	}
+	c.note(sample.Span{From: c.held.From, To: min(c.held.To, now)})
+	if len(c.waits) == 0 {
 		return
 	}
-	c.since, c.waited, c.noted = min(c.since, now), min(c.waited, now), min(c.noted, now) // The clock may have been put back.
-	if now-c.since > LongStall && c.stalls.Freezes.WokeFromLong(time.Now()) > c.since {   // It may long have gone to another edge. See WasUnread.
-		c.restart(now)
-		return
+	if now-max(*c.waits[0], c.served) > LongStall { // After a freeze it may long have gone to another edge. See WasUnread.
+		c.served = max(c.served, c.stalls.Freezes.WokeFromLong(time.Now()))
 	}
-	hold := sample.Span{From: c.since + heldAfter, To: sample.Forever}
-	switch long := c.waited - c.since; {
-	case c.waits > 0:
-	case long >= heldAfter:
-		hold.To = c.waited + min(long, longestRetry)
-	default:
-		hold.From, hold.To = sample.Forever, c.waited+waitsJoin
-	}
-	if span := hold.Clip(sample.Span{From: c.noted, To: now}); !span.Empty() {
+	c.note(sample.Span{From: max(*c.waits[0], c.served) + heldAfter, To: now})
+}
+
+func (c *Caller) note(span sample.Span) {
+	if span.From = max(span.From, c.noted); !span.Empty() {
 		c.found, c.noted = c.found.Add(span), span.To
-	}
-	if now > hold.To {
-		c.since = 0
 	}
 }
 
-// whom goes by what it has sent to this edge, or else by what it may send.
-func (c *Caller) whom() (all []Held) {
+// whom goes by what it has sent to this edge. Before its first message, it may be any gateway of the turbines that its credentials name.
+func (c *Caller) whom() []Held {
+	all := []Held{{Gateway: c.name, IsTwin: c.isTwin}}
 	for turbine, kinds := range c.brought {
-		all = append(all, Held{Turbine: turbine, Kinds: kinds, IsTwin: c.isTwin})
+		all = append(all, Held{Gateway: c.name, Turbine: turbine, Kinds: kinds, IsTwin: c.isTwin})
 	}
 	for _, turbine := range c.turbines {
-		if len(c.brought) == 0 {
-			all = append(all, Held{Turbine: turbine})
+		if !c.hasSent {
+			all = append(all, Held{Gateway: c.name + "?", Turbine: turbine})
 		}
-	}
-	if len(all) == 0 {
-		return []Held{{}}
 	}
 	return all
 }

@@ -8,6 +8,7 @@ import (
 
 	"github.com/windsnap/windsnap/internal/edge/ingest"
 	"github.com/windsnap/windsnap/internal/edge/log"
+	"github.com/windsnap/windsnap/internal/edge/series"
 	"github.com/windsnap/windsnap/internal/net/trust"
 	"github.com/windsnap/windsnap/internal/sample"
 )
@@ -40,12 +41,12 @@ func TestWhenAGatewayIsHeldBack(t *testing.T) {
 	}{
 		"quick answers":   {func(r *holdRig) { r.send(0, 900*time.Millisecond) }, ""},
 		"one slow answer": {func(r *holdRig) { r.send(0, 3*time.Second) }, "turbine 7 kinds 04 from 1 to 6;"},
-		"it goes on live": {func(r *holdRig) { r.send(0, 3*time.Second); r.send(3, 0) }, "turbine 7 kinds 04 from 1 to 3;"},
+		"it goes on live": {func(r *holdRig) { r.send(0, 3*time.Second); r.send(3, 0) }, "turbine 7 kinds 04 from 1 to 3.5;"},
 		"each slow answer brings all that was due": {func(r *holdRig) {
 			r.send(0, 2*time.Second)
 			r.send(2, 2*time.Second)
 			r.send(4, 0)
-		}, "turbine 7 kinds 04 from 1 to 2;turbine 7 kinds 04 from 3 to 4;"},
+		}, "turbine 7 kinds 04 from 1 to 2.5;turbine 7 kinds 04 from 3 to 4.5;"},
 		"it sends the same again": {func(r *holdRig) {
 			for range 10 {
 				r.send(0, 3*time.Second)
@@ -57,10 +58,36 @@ func TestWhenAGatewayIsHeldBack(t *testing.T) {
 			}
 		}, ""},
 		"a backlog falls further behind": {func(r *holdRig) {
-			for i := range 8 {
-				r.send(float64(i)/10-100, 500*time.Millisecond)
+			for i := range 4 {
+				r.send(float64(i)/10-100, 1500*time.Millisecond)
 			}
-		}, "turbine 7 kinds 04 from 1 to 8;"},
+		}, "turbine 7 kinds 04 from 1 to 12;"},
+		"it sends old samples without a pause, and has quick answers": {func(r *holdRig) {
+			for range 500 {
+				r.send(-100, 50*time.Millisecond)
+			}
+		}, ""},
+		"quick answers follow a slow one": {func(r *holdRig) {
+			r.send(-100, 2*time.Second)
+			for range 500 {
+				r.send(-100, 50*time.Millisecond)
+			}
+		}, "turbine 7 kinds 04 from 1 to 4;"},
+		"it sends only changes, and each answer is slow": {func(r *holdRig) {
+			for range 2 {
+				done := r.Wait()
+				data := log.AppendSection(nil, 1, series.AppendReadings(nil, []series.Reading{{Time: r.start}}))
+				data = log.AppendSection(data, 3, series.AppendReadings(nil, []series.Reading{{Time: r.start, Mode: series.Follow}})) // Another gateway's switch.
+				r.Bring(log.Entry{Turbine: 7, Form: log.Field, Flags: log.Changes, Kinds: sample.KindsOf(1, 3), Data: data})
+				time.Sleep(2 * time.Second)
+				done()
+			}
+		}, "turbine 7 kinds 02 from 1 to 2.5;turbine 7 kinds 02 from 3 to 6;"},
+		"all that it sends is refused": {func(r *holdRig) {
+			defer r.Wait()()
+			r.Bring()
+			time.Sleep(5 * time.Second)
+		}, ""},
 		"it waits to be let in": {func(r *holdRig) {
 			defer r.Wait()()
 			time.Sleep(2 * time.Second)
@@ -88,6 +115,9 @@ func TestWhenAGatewayIsHeldBack(t *testing.T) {
 			got, unlisted := "", r.Unlisted()
 			for who, spans := range unlisted {
 				for _, span := range spans {
+					if who.Turbine == 0 && !who.IsStarved {
+						continue // It bears on nobody by itself.
+					}
 					got += fmt.Sprintf("turbine %d kinds %x from %g to %g;", who.Turbine, string(who.Kinds), (span.From - r.start).Seconds(), (span.To - r.start).Seconds())
 				}
 			}

@@ -13,19 +13,16 @@ import (
 // A hold is a time in which the farm itself kept a gateway from sending. Holds are kept among the Outages, under causes that
 // release 0.6.0 stores and passes over. They only ever grow, so they can put a silence off, and never bring one forward.
 
-// The last two are followed by an edge's name.
-const heldBack, legHeldBack, starved = "held back", "leg held back by ", "starved: "
+// The first two are followed by a gateway's name, and the last by an edge's.
+const heldBack, sends, starved = "held back: ", "sent by: ", "starved: "
 
-// HeldBack is the key for a gateway of some kinds of a turbine. No kinds mean all, and so does turbine 0.
-func HeldBack(turbine int, kinds sample.Kinds) Outage {
-	return Outage{Turbine: turbine, Protocol: hex.EncodeToString([]byte(kinds)), Cause: heldBack}
-}
+// HeldBack is the key for a gateway. One that sends everything to two edges has the edge as its leg, and counts only while two hold it back.
+func HeldBack(gateway, leg string) Outage { return Outage{Protocol: leg, Cause: heldBack + gateway} }
 
-// LegHeldBack is that for a gateway that sends everything to two edges. It counts only while two are holding it back.
-func LegHeldBack(edge string, turbine int, kinds sample.Kinds) Outage {
-	key := HeldBack(turbine, kinds)
-	key.Cause = legHeldBack + edge
-	return key
+// Sends is the key that says whose silences its holds put off. No kinds mean all. Its spans only keep it from being forgotten.
+// An edge to which a gateway has just turned knows little of that, so the words of all edges add up.
+func Sends(gateway string, turbine int, kinds sample.Kinds) Outage {
+	return Outage{Turbine: turbine, Protocol: hex.EncodeToString([]byte(kinds)), Cause: sends + gateway}
 }
 
 // Starved is the key for an edge that is too busy to learn who is connecting. While half of the edges are, that may be any gateway.
@@ -33,56 +30,63 @@ func Starved(edge string) Outage { return Outage{Cause: starved + edge} }
 
 // Holds is all of those. It never changes.
 type Holds struct {
-	byTurbine map[int][]hold
+	senders   map[int][]sender                   // By turbine.
+	byGateway map[string]map[string]sample.Spans // And by leg.
 	ofAll     sample.Spans
 }
 
-type hold struct {
-	kinds sample.Kinds
-	leg   string
-	spans sample.Spans
+type sender struct {
+	gateway string
+	kinds   sample.Kinds
 }
 
 // Holds returns those that the ledger has now.
 func (s *State) Holds() *Holds {
-	h, starving := &Holds{byTurbine: map[int][]hold{}}, map[string]sample.Spans{}
+	h, starving := &Holds{senders: map[int][]sender{}, byGateway: map[string]map[string]sample.Spans{}}, map[string]sample.Spans{}
 	for key, spans := range s.Outages {
-		leg, isLeg := strings.CutPrefix(key.Cause, legHeldBack)
-		kinds, _ := hex.DecodeString(key.Protocol) // A reader's is no hold.
-		switch {
-		case isLeg:
-			h.byTurbine[key.Turbine] = append(h.byTurbine[key.Turbine], hold{sample.Kinds(kinds), leg, spans})
-		case key.Cause == heldBack:
-			h.byTurbine[key.Turbine] = append(h.byTurbine[key.Turbine], hold{sample.Kinds(kinds), "", spans})
-		case strings.HasPrefix(key.Cause, starved):
+		if gateway, ok := strings.CutPrefix(key.Cause, heldBack); ok {
+			if h.byGateway[gateway] == nil {
+				h.byGateway[gateway] = map[string]sample.Spans{}
+			}
+			h.byGateway[gateway][key.Protocol] = spans
+		} else if gateway, ok := strings.CutPrefix(key.Cause, sends); ok {
+			kinds, _ := hex.DecodeString(key.Protocol) // Sends has made it.
+			h.senders[key.Turbine] = append(h.senders[key.Turbine], sender{gateway, sample.Kinds(kinds)})
+		} else if strings.HasPrefix(key.Cause, starved) {
 			starving[key.Cause] = spans
 		}
 	}
 	h.ofAll = presence.CountHeads(starving).Over((len(s.View.Edges) - 1) / 2)
-	for _, one := range h.byTurbine[0] {
-		h.ofAll = h.ofAll.Union(one.spans)
-	}
 	return h
 }
 
 // Until returns the end of the hold in which a time lies, or else that time. It goes by the groups that an alert's key may read.
 func (h *Holds) Until(groups []sample.Group, key plan.Key, at sample.Time) sample.Time {
-	byLeg := map[string]sample.Spans{"": endingFrom(h.ofAll, at)}
+	held, seen := endingFrom(h.ofAll, at), map[string]bool{}
 	for _, g := range groups {
-		for _, one := range h.byTurbine[g.Turbine] {
-			if key.MayRead(g) && (one.kinds == "" || one.kinds.Has(g.Kind)) {
-				byLeg[one.leg] = byLeg[one.leg].Union(endingFrom(one.spans, at))
+		for _, one := range h.senders[g.Turbine] {
+			if key.MayRead(g) && (one.kinds == "" || one.kinds.Has(g.Kind)) && !seen[one.gateway] {
+				held, seen[one.gateway] = held.Union(h.of(one.gateway, at)), true
 			}
 		}
 	}
-	held := byLeg[""]
-	delete(byLeg, "")
-	for _, span := range held.Union(presence.CountHeads(byLeg).Over(1)) {
+	for _, span := range held {
 		if span.Has(at) {
 			return span.To
 		}
 	}
 	return at
+}
+
+// of returns a gateway's, from some time on.
+func (h *Holds) of(gateway string, at sample.Time) sample.Spans {
+	legs := map[string]sample.Spans{}
+	for leg, spans := range h.byGateway[gateway] {
+		if leg != "" {
+			legs[leg] = endingFrom(spans, at)
+		}
+	}
+	return endingFrom(h.byGateway[gateway][""], at).Union(presence.CountHeads(legs).Over(1))
 }
 
 // endingFrom keeps a flood of silences from going through every hold of the last week.

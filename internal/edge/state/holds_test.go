@@ -15,12 +15,12 @@ func TestWhoseSilenceAHoldPutsOff(t *testing.T) {
 		keys   []state.Outage
 		isHeld bool
 	}{
-		{[]state.Outage{state.HeldBack(1, own)}, true},
-		{[]state.Outage{state.HeldBack(1, "")}, true},
-		{[]state.Outage{state.HeldBack(0, "")}, true},
-		{[]state.Outage{state.HeldBack(1, other), state.HeldBack(2, own), {Turbine: 1, Cause: state.NotConnected}}, false},
-		{[]state.Outage{state.LegHeldBack("a", 1, own)}, false},
-		{[]state.Outage{state.LegHeldBack("a", 1, own), state.LegHeldBack("b", 1, own)}, true},
+		{[]state.Outage{state.HeldBack("g", ""), state.Sends("g", 1, own)}, true},
+		{[]state.Outage{state.HeldBack("g", ""), state.Sends("g", 1, "")}, true},
+		{[]state.Outage{state.HeldBack("g", ""), state.Sends("h", 1, own)}, false},
+		{[]state.Outage{state.HeldBack("g", ""), state.Sends("g", 1, other), state.Sends("g", 2, own), {Turbine: 1, Cause: state.NotConnected}}, false},
+		{[]state.Outage{state.HeldBack("g", "a"), state.Sends("g", 1, own)}, false},
+		{[]state.Outage{state.HeldBack("g", "a"), state.HeldBack("g", "b"), state.Sends("g", 1, own)}, true},
 		{[]state.Outage{state.Starved("a")}, false},
 		{[]state.Outage{state.Starved("a"), state.Starved("b")}, true},
 	} {

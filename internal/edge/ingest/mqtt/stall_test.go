@@ -215,7 +215,10 @@ func TestAGatewayThatWaitsOutAFreezeWasHeldBackUnlessItHasLeft(t *testing.T) {
 			w.Caller = holds.Caller(b.who, "")
 			w.ReadOn(b.connected, hungUp)
 			must(b, w.Start(b.Context())())
-			held := holds.Unlisted()[ingest.Held{Turbine: 1}]
+			var held sample.Spans
+			for _, spans := range holds.Unlisted() {
+				held = held.Union(spans)
+			}
 			if held.Covers(sample.Span{From: froze + sample.Second, To: froze + 20*sample.Second}) == hasLeft {
 				t.Errorf("it has left: %v; it was held back in %v", hasLeft, held)
 			}
