@@ -5,3 +5,30 @@
 The work on speed changed how gateways are answered, the gate, and the link's handshake. None of that has met separate machines, or a real file system's lost writes. The brief's fleet needs about 480 cores, so one machine can't play it.
 
 With 14 farms on edges of two cores, through `fleet-faults --as-site`: is every answer right, and no alert late? And does one such farm catch up in `stages`, where its edges have two cores each that nothing shares?
+
+## One farm in `stages`
+
+A first run of one farm's `fleet-faults` on the shared machine [collapsed](bugs/fleet-1.md) while its host withheld cores, so the fleet waited. `stages` (seed 81201) then ran four times on the same 13 machines: ten edges of two cores, two hosts of generators, and one for HQ, the link and the recorder.
+The network's tunnel took about 0.4 of an edge's cores, and hosts withheld 1 to 36%. An edge needs 0.5 cores on a calm day, and got about 1.3. Power cuts were the test bed's own. Each row is one run, and times count from the last return.
+
+| Engine | Shares of work moved | Gateways | Records |
+|---|---|---|---|
+| a5083e57, with two edges killed by mistake for one | Without end | Those that send live samples first had sent no backlog after 320 s | 88 of 12,545 complete after 320 s |
+| 3bb73795, and a first [fleet-1](bugs/fleet-1.md) | 5 edges gave up theirs | 87 of 90 turbines had caught up after 300 s | 188 complete after 250 s |
+| 16d303bb, with fleet-1 mended | 1 edge | 72 had after 145 s | 69 complete after 240 s |
+| 4ef442f5, with cheaper reports and [chances](bugs/live-first.md) | None | 86 had after 135 s, and all after 185 s | **All 12,968 were complete within 11.5 minutes** |
+
+The first three were stopped there. So only the last shows that the farm comes back, and **it misses its goal of 15 s by far.** Its last held alert came after 360 s, and the edges were near calm after 380 s. From then on the link set the pace: the records had 170 MB, which take it 340 s.
+The first storm's first records were partial at their deadline, and were revised.
+
+That run's check compared 144 M samples, and counted 3,580 late alerts. It ran five minutes after the story, while records were still on their way, so it also counted 27,210 cases of partial records and of samples that they lacked.
+Ten of those say that a record doesn't name windsnap as the source of a stream's numbers. They were not traced, and the finished records were not checked.
+
+| After 80 s, share of the edges' time | |
+|---|--:|
+| Turns for the past and for snapshots | 19% |
+| Applying the ledger, which every edge does in full | 13% |
+| Taking in samples | 11% |
+| The collector | 11% |
+
+After 185 s, fetches of the past took 23%, half of it to load segments again.
