@@ -130,7 +130,7 @@ Release 0.1.0 kept samples in memory, and never judged a span twice. These say w
 | [flaky-tests](flaky-tests.md) | Why did tests fail now and then? |
 | [measurements](measurements.md) | Which runs are behind the figures of 0.2.0 and 0.3.0, and which gave none? |
 | [baseline](baseline.md) | What are the figures compared with? |
-| [scale](scale.md), [fleet](fleet.md) | What happened on a fleet of real machines? |
+| [scale](scale.md), [fleet](fleet.md), [fleet-0.7.0](fleet-0.7.0.md) | What happened on a fleet of real machines? |
 | [where-the-time-goes](where-the-time-goes.md) | How far is each phase of the full fleet from its limit, and why are the last ones last? |
 | [takeover](takeover.md) | Why were alerts late after an edge came back? |
 | [power-cuts](power-cuts.md) | What did real power cuts and partitions of a whole farm do? |
