@@ -51,6 +51,7 @@ func (e *Edge) newReaders() *direct.Readers {
 		Yield:         yield,
 		IsClockFarOff: e.mesh.IsClockFarOff,
 		Boot:          e.boot,
+		Holds:         e.holds,
 		Ask: func(ctx context.Context, edge string) (map[direct.ID]direct.Status, error) {
 			return statuses.Call(ctx, edge, struct{}{})
 		},

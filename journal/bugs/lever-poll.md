@@ -4,5 +4,11 @@
 
 **Cause,** by reading. Of two polls for one slot, that of the later view stands. With no quorum there is no later view, so the one that the farm has judged and saved need not be the one that stands.
 
-**Open.** What stands depends only on the entries, which don't say whose the farm has used. A fix needs a decision in the ledger on each time with no quorum, which was not tried.
-`TestKnownAReturningEdgesPollReplacesNoSavedOne` is an expected failure.
+That needs no lost quorum, either. Until the farm has dropped an edge that is cut off, both sides poll in one view. In the simulation, one edge's cut-off gave a complete record up to three more revisions.
+
+**Fix, for that.** An edge that hears most others, but not all, polls as in the next view, and one that doesn't as in the last. So the side that will have the quorum wins from the first poll that it makes up for. Its changes rank the same way. No format has changed.
+
+**Open** where no side has a quorum. All then rank alike, and which of them will later form one is not known when they write.
+The edges that do could write those polls again in the new view, but that is all of an outage's samples as late input. A notice that raises their rank would be a new kind of record, which 0.6.0 would read otherwise. Neither was built.
+
+**Tests.** `TestTheFirstPollsOfAnEdgeThatWasCutOffReplaceNoSavedOnes`. `TestKnownAReturningEdgesPollReplacesNoSavedOne` is an expected failure.

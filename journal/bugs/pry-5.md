@@ -32,4 +32,5 @@ The expected failure is now `TestALoneSteadyValueLiesBeforeItsFirstChange`. It u
 `TestAChangeThatIsPublishedWhileNoEdgeRunsTakesBackWhatItOvertakes` has a restart, and `TestALateChangeTakesBackTheSamplesThatItOvertakes` has faults, alerts and records.
 
 **A second reading: ended.** The test is stricter than the one that it replaces: six lags, and values as well as order. Only the source knows the two cases that are left.
+One is a value that changes twice while no edge is connected, the first time before the last made sample. A single change gives the same first value, and in both the server had said that the old one held. To void all that any lag could have overtaken would cost every such sensor ten minutes of true samples at each outage.
 The look at the logs after a first value was one try of 2 s, so old samples stayed if their edges returned later. It now goes on until it has seen a copy of every entry, and the test of a restart has that case.

@@ -82,6 +82,8 @@ type connection struct {
 	// hasLapsed says that one such wait since the last message has been too long for it to be live.
 	awaited   sample.Time
 	hasLapsed bool
+	// leftSince is since when its edge has left messages with the device, for lack of room or time, or zero.
+	leftSince sample.Time
 	problem   string
 	warnings  []string
 	gaps      gaps
@@ -95,7 +97,7 @@ func (c *connection) run(protocol Protocol) {
 		c.Interrupted(c.once(protocol))
 		c.mu.Lock()
 		end := &received{at: c.heard, connected: c.connected, isEnd: true}
-		c.connected, c.warnings = 0, nil
+		c.connected, c.warnings, c.leftSince = 0, nil, 0
 		c.mu.Unlock()
 		if end.connected != 0 {
 			c.inbox <- end
@@ -174,13 +176,37 @@ func (c *connection) Deliver(m Message) {
 	c.record(r)
 	c.waiting.Add(int64(len(r.Readings)))
 	c.hold(r.bytes)
-	if c.isFull() || len(c.inbox) == cap(c.inbox) {
+	mustWait := c.isFull() || len(c.inbox) == cap(c.inbox)
+	if c.noteLeft(mustWait || m.IsPart && c.load.isBusy(), m.IsPart); mustWait {
 		c.setAwaited(sample.Forever)
 		defer func() { c.setAwaited(sample.Now()) }()
 	}
 	for c.inbox <- r; c.isFull(); {
 		<-c.taken
 	}
+}
+
+// noteLeft takes whether it is the edge's doing if the next message is late. That goes on until a backlog's last part.
+func (c *connection) noteLeft(isLeft, isPart bool) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if isLeft {
+		c.leftSince = cmp.Or(c.leftSince, sample.Now())
+	} else if !isPart {
+		c.leftSince = 0
+	}
+}
+
+// left returns the time in which that has been so, from a second before its last call at the earliest. It is empty while the device keeps the edge waiting.
+func (c *connection) left(now sample.Time) sample.Span {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if c.leftSince == 0 || c.problem != "" || !c.isAnswered(now) {
+		return sample.Span{}
+	}
+	span := sample.Span{From: c.leftSince, To: now}
+	c.leftSince = max(c.leftSince, now-sample.Second)
+	return span
 }
 
 func (c *connection) isFull() bool {

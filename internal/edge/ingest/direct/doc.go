@@ -11,7 +11,7 @@
 //
 // The standby writes any sample that the owner has not got within 0.5 s, to its own log if the
 // owner is out of reach. When an edge that was cut off is back, a value that only it saw is added.
-// Of two Modbus polls for one time, the others' stands.
+// Of two Modbus polls for one time, the others' stands. It takes back its marks for what it alone has missed (regrets.go).
 // If an import has changed a sensor's register, node, scale or address meanwhile, what it read of
 // that sensor after the import is left out.
 //

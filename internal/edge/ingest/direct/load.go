@@ -2,11 +2,14 @@ package direct
 
 import (
 	"context"
+	"fmt"
 	"sync/atomic"
 	"time"
 	"unsafe"
 
 	"github.com/windsnap/windsnap/internal/base/chans"
+	"github.com/windsnap/windsnap/internal/edge/log"
+	"github.com/windsnap/windsnap/internal/net/trust"
 	"github.com/windsnap/windsnap/internal/sample"
 )
 
@@ -68,6 +71,25 @@ func (l *load) hold(bytes int64) {
 // isOver takes the bytes that one reader holds. It may always have its share, so it never waits for another's to be let go.
 func (l *load) isOver(own int64) bool {
 	return l != nil && l.held.Load() > l.mostHeld && own*l.readers.Load() > l.mostHeld
+}
+
+// noteHolds has a writer's device count as a gateway that is held back, since a sensor whose samples wait there is not silent.
+func (all *Readers) noteHolds() {
+	all.mu.Lock()
+	defer all.mu.Unlock()
+	for id, r := range all.readers {
+		left := r.line.left(sample.Now())
+		if left.Empty() || !r.isInUse() {
+			continue
+		}
+		var kinds []sample.KindID
+		for i := range r.Sensors {
+			kinds = append(kinds, r.Sensors[i].Kind)
+		}
+		device := all.Holds.Caller(trust.Identity{Name: fmt.Sprint(gateway, id)}, "")
+		device.Bring(log.Entry{Turbine: id.Turbine, Kinds: sample.KindsOf(kinds...)})
+		device.WasUnread(left)
+	}
 }
 
 func bytesOf(readings []Reading) int64 { return int64(cap(readings)) * int64(unsafe.Sizeof(Reading{})) }

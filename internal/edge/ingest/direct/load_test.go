@@ -11,6 +11,7 @@ import (
 
 	"github.com/windsnap/windsnap/internal/base/chans"
 	"github.com/windsnap/windsnap/internal/catalog"
+	"github.com/windsnap/windsnap/internal/edge/ingest"
 	"github.com/windsnap/windsnap/internal/edge/series"
 	"github.com/windsnap/windsnap/internal/sample"
 )
@@ -173,6 +174,28 @@ func TestAStandbyTakesNoMoreThanItsEdgeHasRoomForAndLosesNothing(t *testing.T) {
 			owner.behind.Store(int64(sample.Hour))
 			time.Sleep(time.Minute)
 			f.checkSamples()
+		})
+	}
+}
+
+// Until a backlog's last part, some sensors have had nothing. That is the server's doing unless the edge is busy.
+func TestWhatABusyWriterLeavesInItsServerIsHeldBack(t *testing.T) {
+	for _, isBusy := range []bool{false, true} {
+		synctest.Test(t, func(t *testing.T) {
+			f := newCrowdedFarm(t, heldPerCore, func(e *crowdedEdge) {
+				if e.readers.Holds = ingest.NewHolds(new(ingest.Stalls)); isBusy {
+					e.waits.Store(int64(2 * step))
+				}
+				serve := e.readers.Protocols[catalog.OPCUA]
+				e.readers.Protocols[catalog.OPCUA] = func(ctx context.Context, d *Device, line Line) error { return serve(ctx, d, &neverWhole{Line: line}) }
+			})
+			lately := sample.Span{From: sample.Now() - 5*sample.Second, To: sample.Now() - sample.Second}
+			for name, e := range f.edges {
+				holds := e.readers.Holds.Unlisted()
+				if got := holds[ingest.Held{Turbine: 1, Kinds: sample.KindsOf(0, 1)}].Covers(lately); got != (isBusy && name == "a") {
+					t.Errorf("busy: %v. Edge %s has the holds %+v", isBusy, name, holds)
+				}
+			}
 		})
 	}
 }

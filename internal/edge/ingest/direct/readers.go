@@ -11,6 +11,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/windsnap/windsnap/internal/catalog"
+	"github.com/windsnap/windsnap/internal/edge/ingest"
 	"github.com/windsnap/windsnap/internal/edge/ingest/direct/spool"
 	"github.com/windsnap/windsnap/internal/edge/ingest/field"
 	"github.com/windsnap/windsnap/internal/edge/route"
@@ -26,6 +27,7 @@ const lookEvery = 150 * time.Millisecond
 type Options struct {
 	Inputs *field.Inputs
 	Ledger Ledger
+	Holds  *ingest.Holds // It may be nil.
 	// Boot is the process's, by which its entries go.
 	Boot uint64
 	// Spool is that folder's path on FS.
@@ -109,6 +111,7 @@ func (all *Readers) Run(ctx context.Context) {
 		}
 		if len(now.devices) > 0 {
 			keepGaps()
+			all.noteHolds()
 			all.learnGaps(all.Statuses())
 			all.askPeers(ctx, table)
 		}
