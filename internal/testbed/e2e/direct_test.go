@@ -40,7 +40,7 @@ type directFarm struct {
 
 // prepareToKeep returns a fleet's folder. If the test fails, that is left in place, and its machines' logs are printed.
 func prepareToKeep(t *testing.T, fleet launch.Fleet) *launch.Layout {
-	dir := must.Get(os.MkdirTemp("", "windsnap-direct-"))
+	dir := must.Get(os.MkdirTemp("", "windsnap-direct-")) //nolint:usetesting // It must outlast a test that fails.
 	layout := must.Get(launch.Prepare(dir, fleet))
 	t.Cleanup(func() {
 		if layout.Release(); !t.Failed() {

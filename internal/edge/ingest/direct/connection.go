@@ -82,7 +82,7 @@ type connection struct {
 	// hasLapsed says that one such wait since the last message has been too long for it to be live.
 	awaited   sample.Time
 	hasLapsed bool
-	// leftSince is since when its edge has left messages with the device, for lack of room or time, or zero.
+	// leftSince is since when some readings have waited in the device, for room at its edge or for their turn in a backlog, or zero.
 	leftSince sample.Time
 	problem   string
 	warnings  []string
@@ -177,7 +177,7 @@ func (c *connection) Deliver(m Message) {
 	c.waiting.Add(int64(len(r.Readings)))
 	c.hold(r.bytes)
 	mustWait := c.isFull() || len(c.inbox) == cap(c.inbox)
-	if c.noteLeft(mustWait || m.IsPart && c.load.isBusy(), m.IsPart); mustWait {
+	if c.noteLeft(mustWait, m.IsPart); mustWait {
 		c.setAwaited(sample.Forever)
 		defer func() { c.setAwaited(sample.Now()) }()
 	}
@@ -186,25 +186,28 @@ func (c *connection) Deliver(m Message) {
 	}
 }
 
-// noteLeft takes whether it is the edge's doing if the next message is late. That goes on until a backlog's last part.
-func (c *connection) noteLeft(isLeft, isPart bool) {
+// noteLeft takes each message, and whether the next must wait for the reader. After a part, some sensors have been waiting already.
+func (c *connection) noteLeft(mustWait, isPart bool) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	if isLeft {
+	switch {
+	case isPart:
+		c.leftSince = cmp.Or(c.leftSince, sample.Now()-sample.Second)
+	case mustWait:
 		c.leftSince = cmp.Or(c.leftSince, sample.Now())
-	} else if !isPart {
+	default:
 		c.leftSince = 0
 	}
 }
 
-// left returns the time in which that has been so, from a second before its last call at the earliest. It is empty while the device keeps the edge waiting.
+// left returns that time, from a second before its last call at the earliest, and until the next message may have come. It is empty if the device has stopped.
 func (c *connection) left(now sample.Time) sample.Span {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	if c.leftSince == 0 || c.problem != "" || !c.isAnswered(now) {
+	if c.leftSince == 0 || c.problem != "" || now-c.awaited > series.AliveGap+c.load.grace(c.awaited) {
 		return sample.Span{}
 	}
-	span := sample.Span{From: c.leftSince, To: now}
+	span := sample.Span{From: c.leftSince, To: now + sample.Second}
 	c.leftSince = max(c.leftSince, now-sample.Second)
 	return span
 }

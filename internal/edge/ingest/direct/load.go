@@ -79,7 +79,9 @@ func (all *Readers) noteHolds() {
 	defer all.mu.Unlock()
 	for id, r := range all.readers {
 		left := r.line.left(sample.Now())
-		if left.Empty() || !r.isInUse() {
+		r.mu.Lock()
+		hasShare := r.share != ""
+		if r.mu.Unlock(); left.Empty() || !hasShare {
 			continue
 		}
 		var kinds []sample.KindID
@@ -87,7 +89,7 @@ func (all *Readers) noteHolds() {
 			kinds = append(kinds, r.Sensors[i].Kind)
 		}
 		device := all.Holds.Caller(trust.Identity{Name: fmt.Sprint(gateway, id)}, "")
-		device.Bring(log.Entry{Turbine: id.Turbine, Kinds: sample.KindsOf(kinds...)})
+		device.Bring(log.Entry{Turbine: id.Turbine, Form: log.Batch, Kinds: sample.KindsOf(kinds...)}) // A batch has all the kinds that it names.
 		device.WasUnread(left)
 	}
 }

@@ -178,8 +178,8 @@ func TestAStandbyTakesNoMoreThanItsEdgeHasRoomForAndLosesNothing(t *testing.T) {
 	}
 }
 
-// Until a backlog's last part, some sensors have had nothing. That is the server's doing unless the edge is busy.
-func TestWhatABusyWriterLeavesInItsServerIsHeldBack(t *testing.T) {
+// Until a backlog's last part, some sensors have had nothing.
+func TestWhatWaitsInAWritersServerIsHeldBack(t *testing.T) {
 	for _, isBusy := range []bool{false, true} {
 		synctest.Test(t, func(t *testing.T) {
 			f := newCrowdedFarm(t, heldPerCore, func(e *crowdedEdge) {
@@ -192,7 +192,11 @@ func TestWhatABusyWriterLeavesInItsServerIsHeldBack(t *testing.T) {
 			lately := sample.Span{From: sample.Now() - 5*sample.Second, To: sample.Now() - sample.Second}
 			for name, e := range f.edges {
 				holds := e.readers.Holds.Unlisted()
-				if got := holds[ingest.Held{Turbine: 1, Kinds: sample.KindsOf(0, 1)}].Covers(lately); got != (isBusy && name == "a") {
+				isHeld := false
+				for who, spans := range holds {
+					isHeld = isHeld || who.Turbine == 1 && who.Kinds == sample.KindsOf(0, 1) && spans.Covers(lately)
+				}
+				if isHeld != (name == "a") {
 					t.Errorf("busy: %v. Edge %s has the holds %+v", isBusy, name, holds)
 				}
 			}

@@ -18,8 +18,8 @@ const (
 	longestPause = 500 * time.Millisecond
 	// A request is tried in mostSidesteps other phases, up to latestPhase. The pauses take no more than half of a slot.
 	mostSidesteps, latestPhase = 2, 0.45
-	// A pause is put aside every retryEvery, and forgotten once enoughQuick requests have done without it.
-	retryEvery, enoughQuick = 20 * time.Second, 16
+	// A pause is put aside after retryAfter, until the device is next busy.
+	retryAfter = 20 * time.Second
 )
 
 // wakings has how many timeouts each of a link's connections outlasts, in turn, until the device first answers.
@@ -51,11 +51,9 @@ type pacing struct {
 	quickest time.Duration
 	wasHasty bool // Once may be chance.
 	// Twice may be too. A device that says when it is busy costs little to try without its pause, from retryAt on.
-	// During that, the pause is putAside, and quick counts the requests that have done without it.
 	hasTimedOut bool
 	retryAt     time.Time
 	putAside    time.Duration
-	quick       int
 }
 
 func pacingFor(blocks []*block) *pacing {
@@ -77,7 +75,7 @@ func (p *pacing) mayBeHasty(err error, after time.Duration) bool {
 // slowDown takes such a request that has then been answered after a rest.
 func (p *pacing) slowDown(h *habits, how error, after time.Duration) {
 	if p.wasHasty {
-		h.pause, p.retryAt = max(p.affordable, 2*after), time.Now().Add(retryEvery)
+		h.pause, p.retryAt = max(p.affordable, 2*after), time.Now().Add(retryAfter)
 	}
 	p.wasHasty, p.hasTimedOut = true, p.hasTimedOut || errors.Is(how, modbus.ErrRequestTimedOut)
 }
@@ -85,22 +83,15 @@ func (p *pacing) slowDown(h *habits, how error, after time.Duration) {
 // mayRetry comes before each request.
 func (p *pacing) mayRetry(h *habits) {
 	if h.pause > 0 && !p.hasTimedOut && time.Now().After(p.retryAt) {
-		p.putAside, p.quick, h.pause = h.pause, 0, 0
+		p.putAside, h.pause = h.pause, 0
 	}
 }
 
 // needsPause takes how a request ended, and how long after an answer it was sent. It reports whether the pause has been put back for that.
 func (p *pacing) needsPause(h *habits, err error, after time.Duration) bool {
-	switch {
-	case after >= p.putAside:
-	case isPassedOver(err):
-		h.pause, p.putAside, p.retryAt = p.putAside, 0, time.Now().Add(retryEvery)
-		p.hasTimedOut = errors.Is(err, modbus.ErrRequestTimedOut)
-		return true
-	case err == nil:
-		if p.quick++; p.quick == enoughQuick {
-			p.putAside = 0
-		}
+	if after >= p.putAside || !errors.Is(err, modbus.ErrServerDeviceBusy) {
+		return false
 	}
-	return false
+	h.pause, p.putAside, p.retryAt = p.putAside, 0, time.Now().Add(retryAfter)
+	return true
 }

@@ -131,6 +131,19 @@ func TestADeviceThatWasBusyAtFirstIsNotSlowedForGood(t *testing.T) {
 	})
 }
 
+func TestAPauseThatWasNotNeededForAWhileComesBack(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		d := new(moody)
+		d.busy.Store(2)
+		line := d.connect(t, "2")
+		time.Sleep(time.Minute)
+		d.busy.Store(1000)
+		if count, g := samplesIn10s(line, 995*time.Millisecond); count != 80 || g.Lacks != nil {
+			t.Errorf("%d of 80 samples, and %+v", count, g)
+		}
+	})
+}
+
 // aheadLine notes the messages that have readings beyond their reach.
 type aheadLine struct {
 	direct.Line

@@ -272,12 +272,15 @@ func TestTheChangesOfABacklogWaitForItsLastPart(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		sub, _ := subscribed(10)
 		line := new(keeper)
-		sub.line = line
-		for i := range uint32(3) {
+		sub.line, sub.items[0].Sensors = line, 2
+		for i := range uint32(5) {
 			answer := notified(1+i, 1+float64(i), good(float64(i), 0.1*float64(i)))
-			answer.More = i < 2
+			answer.More = i != 2
 			must.Do(sub.take(t.Context(), answer))
 			time.Sleep(gatheredFor)
+		}
+		if sub.deliverRest(); len(line.messages) != 4 || len(line.messages[3].Readings) != 2 || !line.messages[3].IsPart {
+			t.Fatalf("if its session ends in the next backlog, it gives %+v", line.messages)
 		}
 		part, whole := line.messages[0], line.messages[1]
 		if !part.IsPart || len(part.Readings) > 0 || part.Logged != nil || len(whole.Readings) != 3 || sub.unacknowledged[0].isDue != whole.Logged {

@@ -17,7 +17,10 @@ import (
 
 const (
 	// A Read is overdue if a notification comes that long after it, and before its answer. A server that takes one request at a time has none.
-	overdueAfter = 500 * time.Millisecond
+	// Up to that, the values stay fresh though all are asked for together.
+	overdueAfter = 2 * time.Second
+	// After two searches within searchesApart have found no slow node, the server is slow as a whole, and there is none for searchRest.
+	searchesApart, searchRest = time.Minute, 5 * time.Minute
 	// A lot is split into lotsEach. mostProbes may be open at once.
 	lotsEach, mostProbes = 8, 24
 )
@@ -31,6 +34,26 @@ type suspicion struct {
 	provedSlow time.Time
 }
 
+// hunt is a subscription's search for slow nodes.
+type hunt struct {
+	isOn, hasFound bool
+	failedAt       time.Time
+	// No Read is overdue before searchAfter.
+	searchAfter time.Time
+}
+
+// endHunt is for when there are no suspects.
+func (sub *subscription) endHunt(ctx context.Context) {
+	if sub.isOn && !sub.hasFound {
+		if time.Since(sub.failedAt) < searchesApart {
+			sub.searchAfter = time.Now().Add(searchRest)
+		}
+		sub.failedAt = time.Now()
+	}
+	sub.isOn, sub.hasFound = false, false
+	sub.leaveSecond(ctx)
+}
+
 type readSort int
 
 const (
@@ -42,11 +65,12 @@ const (
 // read is one that has been sent. Its results may be looked at once it is done.
 type read struct {
 	*aside
-	sort      readSort
-	began     time.Time
-	isOverdue bool
-	asked     []asked
-	results   []*dataValue
+	sort  readSort
+	began time.Time
+	// wasPassed says that a notification has come while it was open.
+	wasPassed, isOverdue bool
+	asked                []asked
+	results              []*dataValue
 }
 
 // asked is an item as it was then.
@@ -101,8 +125,8 @@ func (sub *subscription) startReads(ctx context.Context, quiet []int32) (begun [
 	if rest := append(unproved, slow...); open[ofSuspects] == 0 && len(rest) > 0 && hasRoom() {
 		start(ofSuspects, rest)
 	}
-	if sub.second != nil && !slices.ContainsFunc(sub.items, func(it item) bool { return it.lot != 0 }) {
-		sub.leaveSecond(ctx)
+	if sub.isOn && !slices.ContainsFunc(sub.items, func(it item) bool { return it.lot != 0 }) {
+		sub.endHunt(ctx)
 	}
 	return begun
 }
@@ -144,7 +168,7 @@ func (sub *subscription) startRead(ctx context.Context, sort readSort, sensors [
 // takeReads gives samples for those that are done.
 func (sub *subscription) takeReads(ctx context.Context) {
 	sub.reads = slices.DeleteFunc(sub.reads, func(r *read) bool {
-		isDue := !r.isOverdue && time.Since(r.began) >= overdueAfter
+		isDue := !r.isOverdue && time.Since(r.began) >= overdueAfter && time.Now().After(sub.searchAfter)
 		if isDue && r.sort == ofSound { // Its answer may have come just before the notification.
 			awaitBriefly(ctx, r.aside)
 		}
@@ -152,12 +176,13 @@ func (sub *subscription) takeReads(ctx context.Context) {
 			if isDue {
 				sub.suspect(r)
 			}
+			r.wasPassed = r.wasPassed || time.Since(r.began) > 2*asideAfter
 			return false
 		}
 		if errors.Is(r.err, errNoSecond) {
 			sub.doWithoutSecond()
 		}
-		if r.sort == ofSound && !r.isOverdue { // The server may do nothing else meanwhile, so a slow one is asked less often. A longer pause would let the values go stale.
+		if r.sort == ofSound && !r.wasPassed && !r.isOverdue { // The server may do nothing else meanwhile, so a slow one is asked less often. A longer pause would let the values go stale.
 			sub.steadyAfter = r.began.Add(r.took + min(10*r.took, time.Second))
 		}
 		for at, one := range r.asked {
@@ -179,7 +204,7 @@ func (sub *subscription) takeReads(ctx context.Context) {
 
 // suspect takes a Read that has become overdue. It is still awaited.
 func (sub *subscription) suspect(r *read) {
-	if r.isOverdue = true; r.sort == ofSuspects {
+	if r.isOverdue, sub.isOn = true, true; r.sort == ofSuspects {
 		return
 	}
 	lot := (len(r.asked) + lotsEach - 1) / lotsEach
@@ -188,7 +213,7 @@ func (sub *subscription) suspect(r *read) {
 		if it.lot = min(cmp.Or(it.lot, lot), lot); len(r.asked) > 1 {
 			it.isProbed = false
 		} else {
-			sub.isNews, it.provedSlow = sub.isNews || it.provedSlow.IsZero(), time.Now()
+			sub.isNews, it.provedSlow, sub.hasFound = sub.isNews || it.provedSlow.IsZero(), time.Now(), true
 		}
 	}
 }

@@ -29,8 +29,9 @@ type bridged struct {
 	takes   time.Duration
 	refuses uint32 // A node, which is slow too once the subscription runs.
 	// isSerial says that it takes each channel's requests in turn. It has room for mostSessions.
-	isSerial               bool
-	sessions, mostSessions int
+	isSerial                     bool
+	sessions, mostSessions, made int
+	takesEach                    time.Duration // Over any node of a Read.
 
 	mu             sync.Mutex
 	published      time.Time
@@ -70,7 +71,7 @@ func (s *bridged) Call(ctx context.Context, _ *ua.NodeID, request ua.Request, an
 		if s.sessions == s.mostSessions {
 			return ua.StatusBadTooManySessions
 		}
-		s.sessions, answer.AuthenticationToken = s.sessions+1, ua.NewTwoByteNodeID(1)
+		s.sessions, s.made, answer.AuthenticationToken = s.sessions+1, s.made+1, ua.NewTwoByteNodeID(1)
 	case *readResponse:
 		nodes := request.(*ua.ReadRequest).NodesToRead
 		if slices.ContainsFunc(nodes, func(n *ua.ReadValueID) bool { return s.isSlow(n.NodeID.IntID()) }) {
@@ -78,6 +79,7 @@ func (s *bridged) Call(ctx context.Context, _ *ua.NodeID, request ua.Request, an
 				return ua.StatusBadTimeout
 			}
 		}
+		wait(time.Duration(len(nodes)) * s.takesEach)
 		for range nodes {
 			value := level()
 			value.ServerTimestamp, answer.Results = time.Now(), append(answer.Results, (*dataValue)(value))
@@ -124,7 +126,11 @@ func (s *bridged) check(t *testing.T, line *directtest.Line, d *direct.Device, s
 	})
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	if s.longestWait > time.Second || s.mostOpen > mostProbes+4 {
+	mayWait := 2 * asideAfter
+	if s.isSerial { // Once.
+		mayWait += overdueAfter
+	}
+	if s.longestWait > mayWait || s.mostOpen > mostProbes+4 {
 		t.Errorf("notifications waited for %v, and %d requests were open at once", s.longestWait, s.mostOpen)
 	}
 	return warnings
@@ -152,7 +158,7 @@ func TestASlowNodeCostsOnlyItself(t *testing.T) {
 			s := &bridged{nodes: 100, takes: takes, refuses: 50, isSlow: func(node uint32) bool { return node == 7 || node == 90 && sample.Now() < mends }}
 			line, d := s.connect(t)
 			time.Sleep(time.Duration(mends - began))
-			s.check(t, line, d, began, 6*sample.Second, 7, 50, 90) // While the slow ones are being found.
+			s.check(t, line, d, began, 9*sample.Second, 7, 50, 90) // While the slow ones are being found.
 			if got := s.check(t, line, d, began+10*sample.Second, 1500*sample.Millisecond, 7, 50, 90); !strings.Contains(got, "not changed: level 7, level 90.") {
 				t.Errorf("the warnings are %q", got)
 			}
@@ -170,11 +176,28 @@ func TestASlowNodeCostsOnlyItself(t *testing.T) {
 }
 
 func TestAServerThatIsSlowOverEveryNodeStillGivesThemAll(t *testing.T) {
+	for _, isSerial := range []bool{false, true} {
+		synctest.Test(t, func(t *testing.T) {
+			began, s := sample.Now(), &bridged{nodes: 100, takes: 1500 * time.Millisecond, isSerial: isSerial, mostSessions: 1, isSlow: func(uint32) bool { return true }}
+			line, d := s.connect(t)
+			time.Sleep(time.Minute)
+			if got := s.check(t, line, d, began+5*sample.Second, 2800*sample.Millisecond); got != "" {
+				t.Errorf("the warnings are %q", got)
+			}
+		})
+	}
+}
+
+func TestAServerThatIsSlowOnlyOverManyNodesIsNotSearchedAgainAndAgain(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		began, s := sample.Now(), &bridged{nodes: 100, takes: 900 * time.Millisecond, isSlow: func(uint32) bool { return true }}
-		line, d := s.connect(t)
-		time.Sleep(time.Minute)
-		s.check(t, line, d, began, 4*sample.Second)
+		s := &bridged{nodes: 16, takesEach: 200 * time.Millisecond, isSerial: true, mostSessions: 2, isSlow: func(uint32) bool { return false }}
+		s.connect(t)
+		time.Sleep(4 * time.Minute)
+		s.mu.Lock()
+		defer s.mu.Unlock()
+		if s.made > 3 {
+			t.Errorf("it has made %d sessions", s.made)
+		}
 	})
 }
 
@@ -229,12 +252,12 @@ func TestASlowNodeHoldsUpNoNotificationOfAServerThatTakesOneRequestAtATime(t *te
 
 func TestSuchAServerWithNoRoomForASecondSessionStillGivesEveryNode(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		s := &bridged{nodes: 20, takes: 2 * time.Second, isSerial: true, mostSessions: 1, isSlow: func(node uint32) bool { return node == 7 }}
+		s := &bridged{nodes: 20, takes: 2500 * time.Millisecond, isSerial: true, mostSessions: 1, isSlow: func(node uint32) bool { return node == 7 }}
 		line, d := s.connect(t)
 		time.Sleep(time.Minute)
 		line.Look(func(g *directtest.Got) {
 			for _, sensor := range d.Sensors {
-				if n := len(g.Readings[sensor.Name]); n < 15 || g.Err != nil {
+				if n := len(g.Readings[sensor.Name]); n < 12 || g.Err != nil {
 					t.Errorf("%s has %d samples (%v)", sensor.Name, n, g.Err)
 				}
 			}

@@ -12,12 +12,8 @@ import (
 // Some servers take each connection's requests one at a time, so a Publish waits behind a slow Read. The session then moves to a new channel,
 // before it leaves the old one. From then on suspects are asked for in a second session, which is open only while there are any.
 
-const (
-	// heldUpAfter is how much later than its pace a Publish may be answered while a Read is open.
-	heldUpAfter = 400 * time.Millisecond
-	// A server that has refused a move or a second session is not asked again for refusalLasts.
-	refusalLasts = time.Minute
-)
+// A server that has refused a move or a second session is not asked again for refusalLasts.
+const refusalLasts = time.Minute
 
 // serial is a subscription's dealings with such a server.
 type serial struct {
@@ -37,7 +33,8 @@ var errNoSecond = errors.New("the server gives no second session")
 // publish asks for the next notification.
 func (sub *subscription) publish(ctx context.Context, request *ua.PublishRequest) (answer *publishResponse, _ error) {
 	mayHoldUp := func(r *read) bool { return r.sort == ofSound && !r.isOverdue && !r.isDone() }
-	if !slices.ContainsFunc(sub.reads, mayHoldUp) || time.Now().Before(sub.moveAfter) {
+	open := slices.IndexFunc(sub.reads, mayHoldUp)
+	if open < 0 || time.Now().Before(sub.moveAfter) || time.Now().Before(sub.searchAfter) {
 		return ask[publishResponse](ctx, sub.session, request)
 	}
 	first := sub.setAside(func(s *session) (err error) {
@@ -46,9 +43,9 @@ func (sub *subscription) publish(ctx context.Context, request *ua.PublishRequest
 	})
 	select {
 	case <-first.done:
-	case <-time.After(time.Duration(sub.pace) + heldUpAfter):
-		if i := slices.IndexFunc(sub.reads, mayHoldUp); i >= 0 && sub.move(ctx, first) {
-			if sub.suspect(sub.reads[i]); sub.second == nil {
+	case <-time.After(max(time.Duration(sub.pace)+asideAfter, overdueAfter-time.Since(sub.reads[open].began))):
+		if mayHoldUp(sub.reads[open]) && sub.move(ctx, first) {
+			if sub.suspect(sub.reads[open]); sub.second == nil {
 				sub.second = new(secondSession)
 			}
 			if <-first.done; first.err != nil { // If the server has answered it, that is published again.

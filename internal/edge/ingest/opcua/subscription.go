@@ -57,6 +57,7 @@ type subscription struct {
 	// steadyAfter is when sound nodes that are quiet may next be asked for.
 	steadyAfter time.Time
 	reads       []*read // The open ones.
+	hunt
 	serial
 	// brokenAt is the end of the last message that lacked something.
 	brokenAt sample.Time
@@ -107,7 +108,10 @@ func (c *Client) subscribe(ctx context.Context, line direct.Line, own, before *t
 	if err := start(); err != nil {
 		return sub.user.explain(plain(err))
 	}
-	return plain(sub.run(ctx))
+	if err = sub.run(ctx); !errors.Is(err, errYielded) {
+		sub.deliverRest()
+	}
+	return plain(err)
 }
 
 func (sub *subscription) begin(ctx context.Context, sensors []direct.Sensor) error {
@@ -275,10 +279,18 @@ func (sub *subscription) deliver(isWhole bool) {
 	sub.line.Deliver(m)
 }
 
-// keepChanges moves a part's changes to the next message, unless they are too many. One would show its kind's other sensors to be alive, and unchanged.
+// deliverRest gives what has come of a backlog that will never be whole.
+func (sub *subscription) deliverRest() {
+	if m := sub.message; len(m.Readings) > 0 && !m.Span.Empty() {
+		m.Pace, m.IsPart = sub.pace, true
+		sub.line.Deliver(m)
+	}
+}
+
+// keepChanges moves a part's changes to the next message, unless they are too many, or alone in their kinds. One would show the rest of its kind to be alive, and unchanged.
 // The server is then not told of the part either.
 func (sub *subscription) keepChanges(part *direct.Message) {
-	next, isChange := &sub.message, func(r direct.Reading) bool { return sub.items[r.Sensor].OnChange }
+	next, isChange := &sub.message, func(r direct.Reading) bool { return sub.items[r.Sensor].OnChange && sub.items[r.Sensor].Sensors > 1 }
 	for _, r := range part.Readings {
 		if isChange(r) {
 			next.Readings = append(next.Readings, r)
