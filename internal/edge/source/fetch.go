@@ -204,6 +204,9 @@ func (c *channel) readOwn(ctx context.Context, had *found, span sample.Span, hea
 	c.unlock()
 	var holes []series.Hole
 	losses := had.Explain(c.group.Kind)
+	for i := range losses {
+		losses[i].Span = withItsPauses(losses[i].Span, &stretch, c.shape)
+	}
 	for _, hole := range stretch.Holes {
 		holes = append(holes, explain(hole, c.group.Kind, had.Gathered, losses, elsewhere)...)
 	}
@@ -253,6 +256,33 @@ func (h *host) heardElsewhere(had *keep.Gathered, span sample.Span) (holes []ser
 }
 
 func byStart(a, b series.Hole) int { return cmp.Compare(a.Span.From, b.Span.From) }
+
+// withItsPauses returns a loss as far as its sensors' next samples, unless those are further than irregular times put them.
+// The logs know only the span of the entries that they lack.
+func withItsPauses(loss sample.Span, stretch *series.Stretch, shape series.Shape) sample.Span {
+	const mostSpacings = 3
+	if shape.OnChange {
+		return loss
+	}
+	whole, margin := loss, mostSpacings*shape.Period
+	add := func(pause sample.Span) {
+		if pause.From <= loss.To && loss.To < pause.To && pause.To-margin <= loss.To {
+			whole.To = max(whole.To, pause.To)
+		}
+		if pause.From < loss.From && loss.From <= pause.To && loss.From <= pause.From+margin {
+			whole.From = min(whole.From, pause.From)
+		}
+	}
+	for _, hole := range stretch.Holes {
+		add(hole.Span)
+	}
+	for _, silence := range stretch.Silences {
+		for _, span := range silence.Spans {
+			add(span)
+		}
+	}
+	return whole
+}
 
 // explain splits a hole into what the logs have dropped, what may have gone with its edges, and the source's own doing.
 func explain(hole series.Hole, kind sample.KindID, had *keep.Gathered, losses []keep.Missing, elsewhere sample.Spans) (holes []series.Hole) {

@@ -29,6 +29,41 @@ func blame(holes []Hole, notes []records.Gap) (blamed []Hole) {
 	return blamed
 }
 
+// blameNoted is blame for a track's notes. A periodic sensor's silence reaches to its next sample, and the farm's word of a loss
+// only as far as one was due. So the rest has that reason too, if it has no room for a sample.
+func (t *Track) blameNoted(holes []Hole, want shape) []Hole {
+	blamed, notes, clearance := blame(holes, t.notes), slices.Clip(t.notes), sample.Clearance(want.period)
+	for _, h := range blamed {
+		if want.onChange || h.Reason != records.SourceSilent || h.Span.Len() > clearance {
+			continue
+		}
+		if reason := t.lossNear(sample.Span{From: h.Span.From - 1, To: h.Span.To + 1}); reason != "" {
+			notes = append(notes, records.Note(h.Span, reason))
+		}
+	}
+	if len(notes) == len(t.notes) {
+		return blamed
+	}
+	return blame(holes, notes)
+}
+
+// lossNear returns why the farm has lost samples in some of a span, or "".
+func (t *Track) lossNear(span sample.Span) records.Reason {
+	for _, gaps := range [][]records.Gap{t.notes, t.gaps} {
+		for _, gap := range gaps {
+			if gap.IsNote() {
+				gap.Span = gap.Unknown.Span
+			}
+			if slices.Contains(losses, gap.Reason) && !gap.Span.Clip(span).Empty() {
+				return gap.Reason
+			}
+		}
+	}
+	return ""
+}
+
+var losses = []records.Reason{records.HoldFull, records.OutboxFull, records.CopiesLost, records.DiskFailed}
+
 // splitBy returns parts that make up a hole, each with the reason that the notes give it.
 func (h Hole) splitBy(notes []records.Gap) []Hole {
 	holes := []Hole{h}

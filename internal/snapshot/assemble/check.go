@@ -62,7 +62,7 @@ func (t *Track) check(place Place, want shape) {
 			holes = append(holes, t.sparseHoles(l.Stretches, want, holes, told.silent)...)
 			doubtTrickles(holes, l.Stretches, told.judged)
 		}
-		holes = blame(blame(holes, t.outOfSet(l.First)), t.notes)
+		holes = t.blameNoted(blame(holes, t.outOfSet(l.First)), want)
 		if want.onChange {
 			holes = append(holes, doubtedHoles(l.Stretches, t.inDoubt.Minus(t.filled.Holes(sample.Span{To: sample.Forever})), holes)...)
 			holes = append(holes, outdatedHoles(l.Stretches, t.filled)...)

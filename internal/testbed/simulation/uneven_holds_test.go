@@ -1,6 +1,7 @@
 package simulation
 
 import (
+	"fmt"
 	"slices"
 	"testing"
 
@@ -36,4 +37,27 @@ func TestAnEdgeIsRetiredStraightAfterARequestForWhatOnlyItHas(t *testing.T) {
 			r.Errorf("%d spans are missing, the first as %s", len(missing), missing[0].Reason)
 		}
 	})
+}
+
+// Each sensor has times of its own, so none has a sample just where the log's entries end.
+func TestNoSensorIsSilentBesideWhatABudgetHasDropped(t *testing.T) {
+	for _, wobbles := range []bool{false, true} {
+		t.Run(fmt.Sprint("wobbles ", wobbles), func(t *testing.T) {
+			s := small()
+			s.holdMB, s.turbines, s.hz = new(int64(0)), 1, 2
+			s.gateways = []habit{{protocol: line, components: slices.Clone(components), every: 300 * milli, most: 7, ownStamps: true, wobbles: wobbles}}
+			var asked api.Alert
+			play(t, s, func(r *run) {
+				r.at(120*second, func() {
+					asked = r.ask(0, api.SnapshotRequest{Turbines: []int{1}, At: api.Time(r.origin + 115*second), BeforeSeconds: new(110.0), AfterSeconds: new(0.0)})
+				})
+				r.at(150*second, func() {})
+			}, func(r *run) {
+				missing := r.picture(asked).Missing
+				if i := slices.IndexFunc(missing, func(m api.Missing) bool { return m.Reason != "hold_full" }); i >= 0 || len(missing) == 0 {
+					r.Errorf("of %d missing spans, this is not hold_full: %+v", len(missing), missing[max(i, 0):min(i+1, len(missing))])
+				}
+			})
+		})
+	}
 }
