@@ -104,7 +104,7 @@ func TestUpStartsAgainOnItsFolder(t *testing.T) {
 }
 
 // figures returns the last line of a run that kept its promises. How late an alert is depends on the
-// load of the machine that runs the tests, so that one is left to the benchmarks.
+// load of the machine that runs the tests, so that is left to TestSmallFarmsAreOnTime.
 func figures(s *session) (out map[string]any) {
 	s.t.Helper()
 	status := s.status()
@@ -153,6 +153,21 @@ func TestSmallFarmsRecover(t *testing.T) {
 			t.Parallel()
 			for _, name := range inTurn {
 				t.Run(name, func(t *testing.T) { figures(start(t, "bench", name, "--small", "--json", "--dir", t.TempDir())) })
+			}
+		})
+	}
+}
+
+// Only cores that nothing else uses can show lateness, so this is left to a release: see CONTRIBUTING.md.
+// It also fails a farm that says not_dated for a backlog of its own making.
+func TestSmallFarmsAreOnTime(t *testing.T) {
+	if os.Getenv("WINDSNAP_QUIET") == "" {
+		t.Skip("needs four cores to itself, and WINDSNAP_QUIET=1")
+	}
+	for _, name := range []string{"starved", "slow-edge", "after-overload", "site-failure", "long-backlog", "blackout"} {
+		t.Run(name, func(t *testing.T) {
+			if late := figures(start(t, "bench", name, "--small", "--json", "--dir", t.TempDir()))["late_alerts"]; late != 0.0 {
+				t.Errorf("%v alerts or records were late", late)
 			}
 		})
 	}

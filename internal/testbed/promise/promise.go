@@ -75,6 +75,8 @@ type alert struct {
 	// picture is headquarters' last word, or nil if it has no such alert. It loses its bulk as that is checked.
 	picture       *api.Picture
 	lacksOnlyTime bool
+	// revised is set if headquarters has saved a later record since it listed the alert.
+	revised *api.Alert
 }
 
 func (a *alert) time() sample.Time { return sample.Time(a.Time) }

@@ -71,6 +71,16 @@ func TestPlantedFaultsAreCaught(t *testing.T) {
 		}},
 
 		{"a dropped sample", promise.PartialIsTrue, "without saying so", func(f forgery) { f.drop("lone", "main bearing temp", 7*second, 100*milli) }},
+		{"a missing span too short, in a record that comes during the check", promise.PartialIsTrue, "without saying so", func(f forgery) {
+			f.pictures("gap", func(p *api.Picture) { p.Missing[0].After += api.Time(100 * milli) })
+			f.downloads("gap", func(d *samples) {
+				if d.Snapshot != nil {
+					d.Snapshot.State = api.Collecting
+				}
+			})
+			listed := &f.List[slices.IndexFunc(f.List, func(a api.Alert) bool { return a.RuleName == "gap" })]
+			listed.State, listed.Revision = api.Collecting, 0
+		}},
 		{"a dropped last sample", promise.PartialIsTrue, "without saying so", func(f forgery) { f.drop("lone", "main bearing temp", 29900*milli, second) }},
 		{"a dropped first sample", promise.PartialIsTrue, "without saying so", func(f forgery) { f.drop("lone", "main bearing temp", -31*second, second) }},
 		{"a related stream left out of everything", promise.PartialIsTrue, "without saying so", func(f forgery) {

@@ -76,11 +76,41 @@ func (c *checker) checkSnapshot(ctx context.Context, hq machine, id string, memb
 	if all.Snapshot.State != api.Collecting {
 		c.checkContents(subject, all.Snapshot.State, asked, all.Snapshot.Missing, all, func(group) bool { return true })
 	}
-	downloads := min(ownDownloads, int(ownSamples/(all.samples+1)))
-	return c.eachPicture(ctx, hq, members, func(i int, a *alert) error {
+	for _, a := range members {
 		if !listed[a.ID] {
 			c.broken(OneID, a, "is not a member of its snapshot %s", id)
 		}
+	}
+	if err := c.checkPictures(ctx, hq, members, all); err != nil {
+		return err
+	}
+	return c.checkRevised(ctx, hq.Headquarters, id, members)
+}
+
+// checkRevised judges the revisions that have come since the alerts were listed, by a second download.
+func (c *checker) checkRevised(ctx context.Context, hq Headquarters, id string, members []*alert) error {
+	since := machine{hq, map[string]*api.Alert{}}
+	var revised []*alert
+	for _, a := range members {
+		if a.revised != nil {
+			since.listed[a.ID], revised = a.revised, append(revised, new(*a)) // The feeds' checks go on with the one that was listed.
+		}
+	}
+	if len(revised) == 0 {
+		return nil
+	}
+	all, err := c.fetch(ctx, hq, client.SampleRequest{Snapshot: id}, "snapshot "+id, nil)
+	if err != nil {
+		return err
+	}
+	c.progress.Judged.Add(-int64(len(revised)))
+	return c.checkPictures(ctx, since, revised, all)
+}
+
+// checkPictures holds the records that a machine had listed against their snapshot's download.
+func (c *checker) checkPictures(ctx context.Context, hq machine, members []*alert, all *download) error {
+	downloads := min(ownDownloads, int(ownSamples/(all.samples+1)))
+	return c.eachPicture(ctx, hq, members, func(i int, a *alert) error {
 		if a.picture == nil || !saved(&a.picture.Alert) {
 			return nil
 		}
@@ -156,19 +186,20 @@ func (c *checker) fetchPicture(ctx context.Context, hq machine, a *alert) error 
 	c.checkMarkers(a, a, &p)
 	a.picture = &p
 	listed := hq.listed[a.ID]
-	switch {
-	case listed == nil || p.Alert.Revision <= listed.Revision:
-	case !saved(listed):
-		a.picture = unsaved(listed, &p)
-	default:
-		c.checkLater(a, listed, &p.Alert)
-		if p, err = hq.Picture(ctx, a.ID, listed.Revision); notFound(err) {
-			c.broken(SavedMeansAcknowledged, a, "was listed with a revision %d, which headquarters does not have", listed.Revision)
-			a.picture = nil
-			return nil
-		}
-		p.Revisions = slices.DeleteFunc(p.Revisions, func(r api.Revision) bool { return r.Revision > listed.Revision })
+	if listed == nil || p.Alert.Revision <= listed.Revision {
+		return nil
 	}
+	if a.revised = new(p.Alert); !saved(listed) {
+		a.picture = unsaved(listed, &p)
+		return nil
+	}
+	c.checkLater(a, listed, &p.Alert)
+	if p, err = hq.Picture(ctx, a.ID, listed.Revision); notFound(err) {
+		c.broken(SavedMeansAcknowledged, a, "was listed with a revision %d, which headquarters does not have", listed.Revision)
+		a.picture = nil
+		return nil
+	}
+	p.Revisions = slices.DeleteFunc(p.Revisions, func(r api.Revision) bool { return r.Revision > listed.Revision })
 	return err
 }
 

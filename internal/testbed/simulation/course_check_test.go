@@ -176,11 +176,16 @@ func (a *audit) checkUnread(c *api.Course, o *offline, unsure sample.Spans) (lac
 	for i, unread := range c.Alert.Unread {
 		span := spanOf(unread)
 		listed.Put(span)
-		switch tested := held.Clip(span); {
+		tested := held.Clip(span)
+		needless := tested.Minus(stretched(unsure, holds))
+		if i == 0 && len(c.Alert.Unread) == mostListed { // Only its ends are known to be those of such times.
+			needless = needless.Minus(sample.Spans{{From: span.From + 1, To: span.To - 1}})
+		}
+		switch {
 		case len(tested) == 0:
 		case hadFault:
 			lacked.Put(sample.Span{From: span.From, To: span.To + o.LookBack()})
-		case len(tested.Minus(stretched(unsure, holds))) > 0 && (i > 0 || len(c.Alert.Unread) < mostListed):
+		case len(needless) > 0:
 			a.fail("course, unread: %s lacks %s, which had values, and its farm has had no fault", a.describe(c.Alert), a.relative(span))
 		}
 	}

@@ -14,6 +14,7 @@ import (
 	"github.com/windsnap/windsnap/client"
 	"github.com/windsnap/windsnap/internal/catalog"
 	"github.com/windsnap/windsnap/internal/sample"
+	"github.com/windsnap/windsnap/internal/snapshot/records"
 	"github.com/windsnap/windsnap/internal/testbed/sim"
 )
 
@@ -258,7 +259,12 @@ func (r *run) auditRefits() []string {
 	a, all := r.newAudit(), []*record{}
 	a.checkFeeds()
 	a.fetchUnjudged()
-	for _, alert := range append(r.byHand(1), r.listed...) {
+	byHand, err := r.groups[0].api.Alerts(r.ctx, client.AlertSearch{ByHand: true})
+	r.check(err)
+	if asked := slices.DeleteFunc(slices.Clone(byHand), func(a api.Alert) bool { return a.ByHand.By == records.ByWindsnap }); len(asked) != 1 {
+		r.Fatalf("headquarters has these snapshots by hand: %+v", asked)
+	}
+	for _, alert := range append(byHand, r.listed...) {
 		rec, err := r.download(alert.ID, 0)
 		r.check(err)
 		all = append(all, rec.underFirstIDs(cat, r.whole))
