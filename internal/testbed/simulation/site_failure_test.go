@@ -2,8 +2,10 @@ package simulation
 
 import (
 	"fmt"
+	"slices"
 	"testing"
 
+	"github.com/windsnap/windsnap/api"
 	"github.com/windsnap/windsnap/internal/sample"
 	"github.com/windsnap/windsnap/internal/testbed/sim"
 )
@@ -76,6 +78,27 @@ func TestPicturesOfTwinsDoNotWaitForAnEdgeToBeGivenUp(t *testing.T) {
 			f.at, f.length, f.farm = twinsFailAt, 6*second, 1
 			s.add(f)
 			play(t, s, nil, picturesWithin(700*milli, 800*milli))
+		})
+	}
+}
+
+// A storm is crossing, and a window ends on every turbine just after the failure. In some orders the farm's machine has the lead too.
+func TestPicturesOfTwinsDoNotWaitForAMachineOfHeadquarters(t *testing.T) {
+	for _, how := range []faultKind{kill, isolate} {
+		t.Run(fmt.Sprint(how), func(t *testing.T) {
+			s := onSite()
+			s.hq, s.rules, s.events = 3, []rule{s.rules[0], storm}, nil
+			s.gateways[1].becomeTwin(secondFeed{})
+			s.gateways[2].becomeTwin(secondFeed{})
+			s.trip(storm, 1, 0, siteFailsAt-3*second)
+			for i := range s.turbines {
+				s.trip(s.rules[0], 1, 1+i, siteFailsAt-30*second+sample.Time(i)*70*milli)
+			}
+			s.add(fault{kind: how, at: siteFailsAt, length: 6 * second})
+			play(t, s, func(r *run) { r.strikeWhoever(0, r.machineInUse) }, func(r *run) {
+				r.alerts = slices.DeleteFunc(r.alerts, func(a api.Alert) bool { return a.RuleName == storm.name })
+				picturesWithin(second, 1500*milli)(r)
+			})
 		})
 	}
 }

@@ -51,11 +51,13 @@ func (r *run) awaitAlerts(what string, test func([]api.Alert) bool) (alerts []ap
 }
 
 // playDrift gives a story the rule's first alert, once that has its record. A period ends about a minute later.
-func playDrift(t *testing.T, story func(r *run, first api.Alert)) {
+func playDrift(t *testing.T, story func(r *run, first api.Alert)) { playDriftOf(t, drifting, story) }
+
+func playDriftOf(t *testing.T, text string, story func(r *run, first api.Alert)) {
 	s := small()
 	s.turbines, s.hz, s.startsAt = 4, 1, 7*minute
 	play(t, s, func(r *run) { r.importDrift(5) }, func(r *run) {
-		_, err := r.groups[0].api.AddRule(r.ctx, api.RuleRequest{Text: drifting})
+		_, err := r.groups[0].api.AddRule(r.ctx, api.RuleRequest{Text: text})
 		r.check(err)
 		story(r, r.awaitAlerts("a record", func(all []api.Alert) bool { return all[0].Saved != 0 })[0])
 	})
@@ -92,6 +94,21 @@ func TestCorrectedTrendsWithdrawAnAlert(t *testing.T) {
 	playDrift(t, func(r *run, _ api.Alert) {
 		r.importDrift(1)
 		r.awaitAlerts("a withdrawal", func(all []api.Alert) bool { return len(all) == 1 && all[0].Standing == api.Withdrawn })
+	})
+}
+
+func TestDriftRingsAgainForASensorThatWasRetiredAndIsBack(t *testing.T) {
+	playDriftOf(t, strings.Replace(drifting, "temp 2", "temps", 1), func(r *run, _ api.Alert) {
+		setCount := func(count int) {
+			cat := must.Get(r.groups[0].api.Catalog(r.ctx))
+			kindOf(cat, 1, bearings).Count = count
+			must.Get(r.groups[0].api.ImportCatalog(r.ctx, api.CatalogImport{Sensors: cat.SensorSheet(), Layout: cat.LayoutSheet()}))
+		}
+		setCount(1)
+		r.awaitAlerts("its end", func(all []api.Alert) bool { return !all[0].Active })
+		setCount(6)
+		time.Sleep(time.Duration(tenMinutes))
+		r.awaitAlerts("a second alert", func(all []api.Alert) bool { return len(all) == 2 && all[1].Active && all[1].Turbine == 3 })
 	})
 }
 
