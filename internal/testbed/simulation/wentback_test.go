@@ -36,6 +36,8 @@ func (s *sensor) wentBackFrom(by sample.Time) (spans sample.Spans) {
 				flushed = x.acked
 			}
 			spans = spans.Add(sample.Span{From: min(live, x.taken) - clockTolerance, To: cmp.Or(x.acked, x.abandoned, never) + clockTolerance})
+		case x.sent <= flushed && len(x.readAt) > 0 && x.stamp < x.readAt[0]-clockTolerance: // The farm can't tell that from the same clock's running on.
+			spans = spans.Add(sample.Span{From: x.taken, To: x.readAt[0] + clockTolerance})
 		case i > 0 && x.follows(sent[i-1]) && x.isPrompt():
 			live = min(x.taken, x.at)
 		}
@@ -178,6 +180,24 @@ func TestChecksTakeAResendForGoingBackOnlyIfItCameFirstBehindABirth(t *testing.T
 	}{{24, 50, 25, true}, {20, 50, 21, false}, {0, 50, 21, false}, {24, 23, 25, false}, {24, 50, 27, false}, {24, 50, 17, false}} {
 		x := &reading{taken: 20 * second, stamp: 20 * second, sent: 20 * second, behindBirth: 23 * second, firstCame: c.came * second}
 		if s := (&sensor{readings: []*reading{x}}); c.isRight != s.wentBackFrom(c.by*second).Meets(instant(c.gap*second)) {
+			t.Errorf("the checks are wrong about %+v", c)
+		}
+	}
+}
+
+// A flush of old samples is answered at 40 s. The next sample is sent on time, and a starved edge may read it late.
+func TestChecksLetADoubtRunOnOnlyThroughWhatCameLateStraightAfter(t *testing.T) {
+	for _, c := range []struct {
+		sent, read, gap sample.Time
+		isRight         bool
+	}{{40, 43, 45, true}, {40, 43, 46, false}, {40, 41, 43, false}, {41, 44, 45, false}} {
+		s := &sensor{gateway: new(gateway)}
+		s.readings = []*reading{
+			{sensor: s, taken: 35 * second, stamp: 35 * second, sent: 35 * second},
+			{sensor: s, taken: 20 * second, stamp: 20 * second, sent: 36 * second, acked: 40 * second},
+			{sensor: s, taken: c.sent * second, stamp: c.sent * second, sent: c.sent * second, readAt: []sample.Time{c.read * second}},
+		}
+		if c.isRight != s.wentBackFrom(minute).Meets(instant(c.gap*second)) {
 			t.Errorf("the checks are wrong about %+v", c)
 		}
 	}
