@@ -15,6 +15,10 @@ import (
 // recent is how near the clock a pass must have been asked for, to go live. Sources trail it by less.
 const recent = 35 * sample.Second
 
+// A task with many turbines asks for a second or two at a time, and a read of the logs has some 20 s around its span.
+// So a pass that is far behind reads readAhead at least.
+const readAhead = 30 * sample.Second
+
 // Reading is how one run of a merging task stands with one derived channel.
 type Reading struct {
 	_ struct{} `cbor:",toarray"`
@@ -110,9 +114,11 @@ func (s *Stages) workThrough(ctx context.Context, in *instance, p *pass, span sa
 	p.busy, p.wanted = true, span.From
 	short := false
 	for p.done < span.To && !short && err == nil {
+		to := max(span.To, min(p.done+readAhead, now-recent))
 		in.mu.Unlock()
-		short, err = s.replay(ctx, in, p, span.To)
+		short, err = s.replay(ctx, in, p, to)
 		in.mu.Lock()
+		short = short && p.done < span.To
 	}
 	p.busy, p.wantedAt = false, sample.Now()
 	if err == nil && (isRecent || short) && len(in.placed.Readers) > 0 {

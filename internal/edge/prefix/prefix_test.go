@@ -41,6 +41,7 @@ type farm struct {
 	heat      sample.Spans
 	lost      sample.Span
 	noFetches bool
+	fetches   int
 	pushed    []series.Stretch
 	markers   []source.Marker
 }
@@ -98,6 +99,7 @@ func (f *farm) Fetch(_ context.Context, _ sample.Group, span sample.Span, _ bool
 	if f.noFetches {
 		return series.Stretch{}, source.ErrNotYet
 	}
+	f.fetches++
 	span.To = max(span.From, min(span.To, f.through))
 	return f.raw(span), nil
 }
@@ -197,6 +199,36 @@ func TestAPassThatCouldNotReadItsWindowServesNoOtherRule(t *testing.T) {
 			t.Errorf("with the hole out of the window, %d passes go on", len(f.pushed))
 		}
 	})
+}
+
+func TestAReviewThatGoesASecondAtATimeReadsTheLogsInLongSteps(t *testing.T) {
+	for _, length := range []sample.Time{60, 600} {
+		story(t, func(f *farm) {
+			f.change(func() { f.heat = sample.Spans{f.span(20, 22), f.span(55, 56)} })
+			f.runUntil(length + 60)
+			reading, got := Reading{Start: f.t0}, []sample.Point(nil)
+			for s := range length {
+				stretch, err := f.stages.Fetch(t.Context(), f.id, reading, f.span(s, s+1), 0)
+				if err != nil || stretch.Span != f.span(s, s+1) {
+					t.Fatalf("for second %d it gets %v, %v", s, stretch.Span, err)
+				}
+				reading.Sources, reading.Pass = stretch.Derived.Sources, stretch.Derived.Pass
+				got = appendPoints(got, stretch.Runs)
+			}
+			fetches := f.fetches
+			whole, err := f.stages.Fetch(t.Context(), f.id, Reading{Start: f.t0}, f.span(0, length), 0)
+			if want := appendPoints(nil, whole.Runs); err != nil || len(want) == 0 || !slices.Equal(got, want) || fetches > int(length/25) {
+				t.Errorf("%d s took %d fetches, and gave %d outputs for the %d of one: %v", length, fetches, len(got), len(want), err)
+			}
+		})
+	}
+}
+
+func appendPoints(points []sample.Point, runs []byte) []sample.Point {
+	for run := range sample.Runs(runs) {
+		points = run.AppendPoints(points, 0)
+	}
+	return points
 }
 
 func TestAMissedPushIsFetchedFromTheStagesHistory(t *testing.T) {
