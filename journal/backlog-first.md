@@ -33,6 +33,7 @@ Once the backlog is in, the past does take most of the time: fetches and reviews
 | 4 | The ledger keeps its alerts in a line with their scopes, and looks none up by its id (`state/lineup.go`) | `BenchmarkReportOfABacklog` went from 23 to 16 ms, once each on busy cores | Each command of the ledger's tests is also applied to an edge without that line |
 | 5 | While the farm is 5 s behind, an edge waits 0.1 s for each other edge before it brings a report forward | One of ten edges made 13 reports in 3 s, and now makes 5 at most | `TestEachOfTenEdgesThatAreFarBehindReportsAboutOnceASecond` |
 | 6 | Gateways that send live samples first get [a chance](bugs/live-first.md), with a processor | From none of a backlog to all of it, in virtual time | `TestWorkOnThePastKeepsNoLiveFirstGatewayFromItsBacklog` |
+| 7 | Leading steps read their past 30 s at a time, however short a step their task asks for (`prefix/fetch.go`) | 600 reads of the logs for ten minutes are now 24 at most. It came after all the runs below | `TestAReviewThatGoesASecondAtATimeReadsTheLogsInLongSteps` |
 
 **Together,** in one pair of runs side by side with 21 turbines, of which the host withheld 15%. Seconds count from the blackout, and the last gateways returned at 70.
 
@@ -56,9 +57,12 @@ Each is one unchecked run on ten separate edges of two cores, of which the edge'
 | Changes | Gateways that send live samples first | Applying the ledger | The storms' pictures |
 |---|---|--:|---|
 | 1, and 6 with no processor | None of 31 had sent any of its backlog at 225 | 20% | |
-| All, and no slow edge's work is moved while the others are full | All had caught up at 310 | 12% | Open at 350 |
+| 1 to 6, and no slow edge's work is moved while the others are full | All had caught up at 310 | 12% | Open at 350 |
 
-So the farm comes back, and takes three minutes where the goal is 15 s. At 320 s fetches had 23% of the edges' time, and half of the logs' reading was of parts that are read for each kind, or whole and soon forgotten (`log/warm.go`). One edge peaked at 2,460 MiB, so that cache was not made larger.
+By 510 the edges were down to 0.7 cores, and the link was full. The last held alert came 360 s after the return, where the goal is 15 s, and rules across turbines were the last work. So the farm comes back, slowly.
+At 320 s fetches had 23% of the edges' time, and half of the logs' reading was of parts that are read for each kind, or whole and soon forgotten (`log/warm.go`). One edge peaked at 2,460 MiB, so that cache was not made larger.
+
+One small run was checked, on two crowded cores. All 850 pictures were complete, and its 71 violations were all lateness.
 
 ## Costs
 
