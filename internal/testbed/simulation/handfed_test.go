@@ -102,14 +102,16 @@ func (h *handFed) wantAlerts(want ...string) (alerts []api.Alert) {
 func TestAHeldValueGoesByAnImportThatNamesOrDropsItsMark(t *testing.T) {
 	rules := []string{"read tap position | alert if above 500 | snapshot only tap position", "read tap position | alert if above 600 for 20s"}
 	playHandFed(t, false, rules, func(h *handFed) {
-		importMarks := func(marks ...float64) {
+		// An import comes on the second, wherever the waits for acknowledgements have brought the gateway.
+		importMarks := func(at sample.Time, marks ...float64) {
+			h.liveUntil(at - second)
+			h.sleepUntil(at)
 			h.reimport(h.now(), func(cat *catalog.Catalog) { cat.Kinds[len(cat.Kinds)-1].NoValue = marks })
 			h.perform()
 		}
 		h.liveUntil(5 * second)
 		h.publish("windsnap/1/tap_position", "777", false)
-		h.liveUntil(10 * second)
-		importMarks(777)
+		importMarks(10*second, 777)
 		h.liveUntil(60 * second)
 		first := h.wantAlerts("1 at 5")[0]
 		rec, err := h.newAudit().fetchAll(first)
@@ -129,8 +131,7 @@ func TestAHeldValueGoesByAnImportThatNamesOrDropsItsMark(t *testing.T) {
 		h.publish("windsnap/1/tap_position", "0", false)
 		h.liveUntil(70 * second)
 		h.publish("windsnap/1/tap_position", "777", false)
-		h.liveUntil(80 * second)
-		importMarks()
+		importMarks(80 * second)
 		h.liveUntil(110 * second)
 		h.wantAlerts("1 at 5", "1 at 81", "2 at 101")
 	})
