@@ -108,7 +108,7 @@ func dateLive(pieces []piece, chains []*chain, step sample.Time, terms Terms) (p
 		// A first answer to a step back stands through a pause or a backlog, unless it is disproved.
 		isLess := func(later *piece) bool { return later.lag() < p.lag()-steadyWithin }
 		stands := s.lasts || needs == likelyAfter && offset > e.last.offset && !slices.ContainsFunc(all, isLess) && !e.isOfFastRun(p)
-		if needs == liveAfter && s.held < liveAfter && OnTime(s.leastLag, offset) && e.isCutShort(p, s.leastLag) {
+		if needs <= liveAfter && s.held < liveAfter && OnTime(s.leastLag, offset) && e.isCutShort(p, s.leastLag) {
 			needs, stands = likelyAfter, true
 		}
 		if s.held < needs || s.held < liveAfter && !stands || isNew && e.onlyPasses(p, offset) {

@@ -83,3 +83,13 @@ func TestAStepBackInASourcesThirdFlushHasAnAnswer(t *testing.T) {
 		t.Errorf("%d samples wait for their times", len(bad))
 	}
 }
+
+// The same, for a source that had been live before a pause.
+func TestAStepBackInTheThirdFlushAfterAPauseHasAnAnswer(t *testing.T) {
+	ahead := func(t float64) float64 { return after100(0, -12)(t - 3) }
+	samples := inFlushesOf5(story(ahead, always(0), sample.Span{From: 70 * second, To: 90 * second})[500:850])
+	Periodic(samples, period, nil, Terms{Settled: epoch + 80*second})
+	if bad := misdated(samples); len(bad) > 0 {
+		t.Errorf("%d samples wait for their times", len(bad))
+	}
+}

@@ -131,6 +131,7 @@ func (s *Stages) runRedating(ctx context.Context) {
 		case <-ctx.Done():
 			return
 		case <-ticks:
+		case <-s.lookDue:
 		}
 		var clocks map[int][]records.Clock
 		var listed, undated []state.Undated

@@ -61,10 +61,10 @@ type host struct {
 	reader   Reader
 	recorder *recorder.Recorder
 	// Each of these wakes the worker for something that a lane can't do at once.
-	feedsDue, pastDue, reportDue chan struct{}
-	backlogsEnd                  *time.Timer  // It signals reportDue.
-	reports                      atomic.Int64 // How many have begun.
-	takers                       takerWatch
+	feedsDue, pastDue, reportDue, lookDue chan struct{}
+	backlogsEnd                           *time.Timer  // It signals reportDue.
+	reports                               atomic.Int64 // How many have begun.
+	takers                                takerWatch
 }
 
 // Stages is one edge's source stages. It is safe for concurrent use.
@@ -103,7 +103,7 @@ type Stages struct {
 func New(opts Options) *Stages {
 	signal := func() chan struct{} { return make(chan struct{}, 1) }
 	s := &Stages{
-		host:     &host{Options: opts, recorder: recorder.New(opts.Self), feedsDue: signal(), pastDue: signal(), reportDue: signal()},
+		host:     &host{Options: opts, recorder: recorder.New(opts.Self), feedsDue: signal(), pastDue: signal(), reportDue: signal(), lookDue: signal()},
 		reported: make(chan struct{}), listed: signal(), counting: signal(),
 		owing: signal(), received: chans.NewInbox[[]byte](MostWaiting), roused: chans.NewInbox[sample.Group](MostWaiting),
 	}

@@ -141,7 +141,10 @@ func (l *lane) checkWatches(now sample.Time) {
 			w.Overrule(m.agreed)
 		}
 		if settled, look := w.Check(m.clocks, now, m.due || m.looking); look {
-			m.callForLook(settled, now)
+			wasDue := m.due
+			if m.callForLook(settled, now); !wasDue && m.began == 0 && now >= m.next {
+				chans.Signal(l.lookDue) // Alerts wait for it.
+			}
 		}
 		l.noteWait(sample.Group{Turbine: l.turbine, Kind: kind}, was, w.Wait, now)
 	}
