@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/windsnap/windsnap/internal/base/chans"
+	"github.com/windsnap/windsnap/internal/edge/course"
 	"github.com/windsnap/windsnap/internal/edge/mesh"
 	"github.com/windsnap/windsnap/internal/edge/presence"
 	"github.com/windsnap/windsnap/internal/edge/route"
@@ -29,6 +30,7 @@ type control struct {
 	looking                 sync.Mutex // Held from the start of a look until it is judged.
 	claims                  claims
 	notes                   unsavedNotes
+	late                    course.LateInput
 }
 
 func newControl() control {
@@ -49,6 +51,7 @@ func (e *Edge) changed(c state.Changes) {
 	}
 	if c.Late {
 		e.sources.Listed()
+		e.Read(e.late.Note)
 	}
 	if c.Cuts {
 		chans.Signal(e.cutsMoved)

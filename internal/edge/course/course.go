@@ -8,7 +8,8 @@
 //  3. The leader asks for linked snapshots of the onset and the end. Alerts of about one time share those (link.go).
 //
 // Any alert's edge also looks at the other sensors of its turbine, and asks for a linked snapshot of the oddest (oddest.go).
-// The leader asks for those of rules that record (record.go). A task's edge asks for more while their tests are met (repeat.go).
+// The leader asks for those of rules that record (record.go). With "at most every", a task's edge asks for more while their tests
+// are met (repeat.go). Both go by one list of what each place lacks, oldest first.
 //
 // A linked snapshot is a snapshot by hand that has a reason, so it is cut, sent, checked and kept as those are.
 package course
@@ -16,6 +17,7 @@ package course
 import (
 	"context"
 	"slices"
+	"sync"
 	"time"
 
 	"github.com/windsnap/windsnap/internal/base/chans"
@@ -45,6 +47,8 @@ type Options struct {
 	Leader func() string
 	// Fetch is that of the source stages.
 	Fetch func(ctx context.Context, g sample.Group, span sample.Span, heard bool, seen uint64) (series.Stretch, error)
+	// Late is told by the edge of what the ledger lists.
+	Late *LateInput
 }
 
 // Follower is one edge's part in following its farm's faults.
@@ -52,34 +56,39 @@ type Follower struct {
 	Options
 	// failedAt has when each course could last not be read.
 	failedAt map[records.AlertID]sample.Time
-	// unmet has the hidden alerts whose test was not met when their turn came.
-	unmet map[records.AlertID]scan
+	// scans has the hidden alerts whose test was not met when their turn came.
+	scans map[records.AlertID]scan
 }
 
 // New returns one that does nothing until it is run.
 func New(opts Options) *Follower {
-	return &Follower{Options: opts, failedAt: map[records.AlertID]sample.Time{}, unmet: map[records.AlertID]scan{}}
+	return &Follower{Options: opts, failedAt: map[records.AlertID]sample.Time{}}
 }
 
 // Run works until ctx ends. Whatever fails is tried again in a later round.
 func (f *Follower) Run(ctx context.Context) {
-	leading := make(chan struct{})
-	go func() { // A long reading must not hold up the farm's other courses.
-		defer close(leading)
+	var others sync.WaitGroup // A long reading must not hold up the farm's other courses, or its recordings.
+	defer others.Wait()
+	others.Go(func() {
 		for chans.Sleep(ctx, chans.UntilNext(roundEvery)) {
 			if f.Leader() == f.Self {
 				f.lead(ctx)
 			}
 		}
-	}()
+	})
+	others.Go(func() {
+		for chans.Sleep(ctx, chans.UntilNext(roundEvery)+roundEvery/5) {
+			if f.Leader() != "" {
+				f.recordInTurn(sched.As(ctx, sched.Upkeep))
+			}
+		}
+	})
 	for chans.Sleep(ctx, chans.UntilNext(roundEvery)+roundEvery/5) {
 		if f.Leader() != "" {
 			f.readDue(sched.As(ctx, sched.Upkeep))
 			f.lookAtDue(sched.As(ctx, sched.Upkeep))
-			f.repeatDue(sched.As(ctx, sched.Upkeep))
 		}
 	}
-	<-leading
 }
 
 func (f *Follower) lead(ctx context.Context) {
@@ -101,11 +110,16 @@ func (f *Follower) lead(ctx context.Context) {
 			return
 		}
 	}
-	for some := range slices.Chunk(recordings, recordsACommand) {
-		if f.commit(ctx, state.Follow{Records: some}) != nil {
-			return
+	_ = f.commitRecords(ctx, recordings)
+}
+
+func (f *Follower) commitRecords(ctx context.Context, due []state.Record) error {
+	for some := range slices.Chunk(due, recordsACommand) {
+		if err := f.commit(ctx, state.Follow{Records: some}); err != nil {
+			return err
 		}
 	}
+	return nil
 }
 
 func (f *Follower) commit(ctx context.Context, follow state.Follow) error {

@@ -25,29 +25,37 @@ type moment struct {
 	state.Dated
 	alert *state.Alert
 	watch int
-	// until is, for a repeat, the last moment that would do as well.
+	// until is set for a repeat. It is the last moment that would do as well.
 	until sample.Time
 }
 
+func (m *moment) isRepeat() bool { return m.until != 0 }
+
 func recorderOf(alert *state.Alert) recorder { return recorder{alert.Rule, alert.Key.Place()} }
 
-// dueRecords returns the recordings of alerts' own times that can be asked for.
+// dueRecords returns the recordings of alerts' own times that can be asked for with no log read, since no repeat may come before them.
 func dueRecords(farm *state.State, now sample.Time) (due []state.Record) {
-	for _, moments := range dueMoments(farm, now, func(t *turns, m *moment) bool { return isOwnTimeDue(t, m.alert, now) }) {
-		due = append(due, recordOf(farm, moments, now))
+	for _, moments := range dueMoments(farm, now, func(*moment) (scan, bool) { return scan{}, true }) {
+		if !moments[0].isRepeat() {
+			due = append(due, recordOf(farm, moments, now))
+		}
 	}
 	return due
 }
 
-// dueMoments returns those of the next recording of each rule and place, if its window is over. isDue is given each alert's own time, and may change that.
-func dueMoments(farm *state.State, now sample.Time, isDue func(*turns, *moment) bool) (due [][]moment) {
+// dueMoments returns those of the earliest recording that each rule and place lacks, if its window is over.
+// scanOf reports whether an alert counts, and what has been read of it.
+func dueMoments(farm *state.State, now sample.Time, scanOf func(*moment) (scan, bool)) (due [][]moment) {
 	moments, turns := map[recorder][]moment{}, &turns{farm: farm}
 	for id, alert := range farm.Alerts {
 		if !alert.Trial || farm.Lines[alert.Slot.Line] == nil || alert.Stands() != records.Confirmed {
 			continue
 		}
 		rule, m := farm.Rules[alert.Watch], moment{Dated: state.Dated{Time: alert.Time, ID: id}, alert: alert, watch: alert.Watch}
-		if rule.Plan.Records != nil && !rule.Trial && isDue(turns, &m) {
+		if rule.Plan.Records == nil || rule.Trial {
+			continue
+		}
+		if scanned, counts := scanOf(&m); counts && (isOwnTimeDue(turns, alert, now) || m.moveToRepeat(turns, scanned, now)) {
 			moments[recorderOf(alert)] = append(moments[recorderOf(alert)], m)
 		}
 	}
@@ -60,8 +68,13 @@ func dueMoments(farm *state.State, now sample.Time, isDue func(*turns, *moment) 
 		if now < plan.Window(first.Time).To+settled {
 			continue
 		}
-		all = slices.DeleteFunc(all, func(m moment) bool { return m.Time > first.Time+together || m.watch != first.watch })
-		due = append(due, all)
+		isApart := func(m moment) bool {
+			return m.Time > first.Time+together || m.watch != first.watch || first.isRepeat() && !m.isRepeat()
+		}
+		if next := slices.IndexFunc(all, isApart); next >= 0 && first.isRepeat() {
+			all[0].until = max(first.Time, min(first.until, all[next].Time-1))
+		}
+		due = append(due, slices.DeleteFunc(all, isApart))
 	}
 	return due
 }
@@ -74,7 +87,7 @@ func isOwnTimeDue(t *turns, alert *state.Alert, now sample.Time) bool {
 		return !alert.Recorded
 	}
 	isNext := alert.Time >= t.farm.NextRecording(by.rule, by.place, every) && t.farm.Lines[alert.Slot.Line].Span.To > now-lookWithin
-	return (isNext || alert.Raised > now-lookWithin) && !t.next(by, every, sample.Span{From: alert.Time - 1, To: alert.Time}).Empty()
+	return (isNext || alert.Raised > now-lookWithin) && t.has(by, every, alert.Time)
 }
 
 // recordOf asks for one snapshot that has the streams of each moment's alert, around the first.
@@ -91,9 +104,12 @@ func recordOf(farm *state.State, moments []moment, now sample.Time) state.Record
 	asked.MoreOf, asked.Rule, asked.Note = "", rule.ID, cmp.Or(rule.Plan.Message, rule.Name)
 	record := state.Record{Request: asked.Alert(farm.Farm, l.Request.Key.Turbine, now, first.Time), Place: first.alert.Key.Place(), Every: rule.Plan.Records.Every}
 	record.Request.Key.Feeder = record.Place.Feeder
-	// The ledger counts only from the last recording, and from one that was left out to the next day. With no Every, it takes one for each alert.
 	if first.Time < farm.NextRecording(rule.ID, record.Place, record.Every) {
-		record.Every = 0
+		// The ledger would refuse it. With no Every it takes one for each alert, and with a negative one a moment so long before its last.
+		record.Every = first.Time - farm.Recordings[rule.ID].Last[record.Place].At
+		if slices.ContainsFunc(moments, func(m moment) bool { return !m.alert.Recorded }) {
+			record.Every = 0
+		}
 	}
 	for _, m := range moments {
 		record.For = append(record.For, m.ID)

@@ -2,7 +2,6 @@ package course
 
 import (
 	"context"
-	"maps"
 	"slices"
 
 	"github.com/windsnap/windsnap/internal/edge/state"
@@ -12,8 +11,12 @@ import (
 	"github.com/windsnap/windsnap/internal/snapshot/records"
 )
 
-// longestScan is how much of a turn is read at once.
-const longestScan = 5 * sample.Minute
+const (
+	// longestScan is how much of a turn is read at once.
+	longestScan = 5 * sample.Minute
+	// stepsARound bounds how many recordings of one place's backlog are asked for in a round.
+	stepsARound = 12
+)
 
 // repeat is a further recording for "at most every", of alerts that were still active when its turn came. Those are also active
 // through a silence, and until their clear, so the log must show when the test was met.
@@ -23,70 +26,106 @@ type repeat struct {
 	turn    sample.Span
 }
 
-// scan is how far an alert's test is known not to have been met, and when to read on.
-type scan struct{ through, again sample.Time }
-
-// repeatDue asks for those of this edge's tasks.
-func (f *Follower) repeatDue(ctx context.Context) {
-	var repeats []repeat
-	now := sample.Now()
-	maps.DeleteFunc(f.unmet, func(_ records.AlertID, s scan) bool { return s.through > now || s.again < now-lookWithin })
-	f.Read(func(farm *state.State) {
-		isDue := func(t *turns, m *moment) bool {
-			if scanned := f.unmet[m.ID]; now < scanned.again || !m.moveToRepeat(t, scanned.through, now) {
-				return false
-			}
-			task := farm.TaskAt(m.alert, now)
-			return task != nil && task.Owner == f.Self
+// recordInTurn asks for the recordings of this edge's tasks that have "at most every", each place's in order of time.
+func (f *Follower) recordInTurn(ctx context.Context) {
+	for range stepsARound {
+		due, repeats := f.nextInTurn(sample.Now())
+		hasRead := false
+		for i := range repeats {
+			record, isRead := f.readRepeat(ctx, &repeats[i])
+			due, hasRead = append(due, record...), hasRead || isRead
 		}
-		for _, moments := range dueMoments(farm, now, isDue) {
-			repeats = append(repeats, repeatOf(farm, moments))
-		}
-	})
-	var met []state.Record
-	for i := range repeats {
-		r := &repeats[i]
-		at, isMet := f.firstMet(ctx, r)
-		for i := range r.moments {
-			if r.moments[i].Time = at; !isMet {
-				f.unmet[r.moments[i].ID] = scan{at, now + max(soonest, r.cond.LookBack()/4)}
-			}
-		}
-		f.Read(func(farm *state.State) {
-			if isMet && farm.Rules[r.moments[0].watch] != nil {
-				met = append(met, recordOf(farm, r.moments, now))
-			}
-		})
-	}
-	for some := range slices.Chunk(met, recordsACommand) {
-		if f.commit(ctx, state.Follow{Records: some}) != nil {
+		if f.commitRecords(ctx, due) != nil || len(due) == 0 && !hasRead {
 			return
 		}
 	}
 }
 
-// moveToRepeat puts an alert's next turn after some time in place of its own time, and reports whether it has had one.
-// It looks no further back than lookWithin, and as much as the alert was late.
-func (m *moment) moveToRepeat(t *turns, after, now sample.Time) bool {
-	alert, by := m.alert, recorderOf(m.alert)
-	m.watch = t.farm.Lines[alert.Slot.Line].Latest()
+// nextInTurn returns each place's earliest: as a record if it is an alert's own time, and else as a repeat.
+func (f *Follower) nextInTurn(now sample.Time) (own []state.Record, repeats []repeat) {
+	late, scans := f.Late.take(), f.scans
+	f.scans = map[records.AlertID]scan{}
+	f.Read(func(farm *state.State) {
+		scanOf := func(m *moment) (scan, bool) {
+			if task := farm.TaskAt(m.alert, now); task == nil || task.Owner != f.Self {
+				return scan{}, false
+			}
+			s, isKept := scans[m.ID]
+			if isKept {
+				s = s.updated(late, m.alert.Slot, &farm.Rules[m.alert.Watch].Plan.Condition, now)
+				f.scans[m.ID] = s
+			}
+			return s, true
+		}
+		for _, moments := range dueMoments(farm, now, scanOf) {
+			if moments[0].isRepeat() {
+				repeats = append(repeats, repeatOf(farm, moments))
+			} else if farm.Rules[moments[0].watch].Plan.Records.Every != 0 {
+				own = append(own, recordOf(farm, moments, now))
+			}
+		}
+	})
+	return own, repeats
+}
+
+// readRepeat returns its record if the test was met in its turn, and reports whether any of that could be read.
+func (f *Follower) readRepeat(ctx context.Context, r *repeat) (met []state.Record, isRead bool) {
+	at, isMet := f.firstMet(ctx, r)
+	now := sample.Now()
+	if !isMet {
+		for i, m := range r.moments {
+			f.scans[m.ID] = f.scans[m.ID].with(sample.Span{From: r.turn.From, To: at}, r.drafts[i].away, r.cond, now)
+		}
+		return nil, at > r.turn.From
+	}
+	for i := range r.moments {
+		r.moments[i].Time = at
+	}
+	f.Read(func(farm *state.State) {
+		first := &r.moments[0]
+		if rule := farm.Rules[first.watch]; rule != nil && (&turns{farm: farm}).has(recorderOf(first.alert), rule.Plan.Records.Every, at) {
+			met = append(met, recordOf(farm, r.moments, now))
+		}
+	})
+	return met, true
+}
+
+// moveToRepeat puts an alert's first turn that is still to be read in place of its own time, and reports whether it has had one.
+func (m *moment) moveToRepeat(t *turns, scanned scan, now sample.Time) bool {
+	alert, by, line := m.alert, recorderOf(m.alert), t.farm.Lines[m.alert.Slot.Line]
+	m.watch = line.Latest()
 	p := &t.farm.Rules[m.watch].Plan
 	if p.Records == nil || p.Records.Every == 0 {
 		return false
 	}
-	active := sample.Span{From: max(alert.Time, after, now-lookWithin-(alert.Raised-alert.Time)), To: now - plan.After - settled}
-	if alert.Recorded {
-		active.From = max(active.From, t.farm.NextRecording(by.rule, by.place, p.Records.Every)-1)
-	}
+	active := sample.Span{From: max(alert.Time, now-state.LateLimit), To: scanned.horizon(now) - plan.After - settled}
 	if alert.Cleared != 0 {
 		active.To = min(active.To, alert.Cleared-p.Clear.For)
 	}
-	if active.Empty() || isOwnTimeDue(t, alert, now) {
+	if p.SilentAt(alert.Severity) { // No log is read that would show what the farm has dropped, or was down for.
+		active.From = max(active.From, now-lookWithin-(alert.Raised-alert.Time))
+	}
+	if active.Empty() {
 		return false
 	}
-	turn := t.next(by, p.Records.Every, active)
-	m.Time, m.until = turn.From+1, min(turn.To, turn.From+longestScan)
-	return !turn.Empty()
+	active.From = max(active.From, spacedSince(t.farm, line), t.knownFrom(by, p.Records.Every, alert.Recorded))
+	free := t.waits(by, p.Records.Every).Holes(active).Minus(scanned.unmet)
+	if len(free) > 0 {
+		m.Time, m.until = free[0].From+1, min(free[0].To, free[0].From+longestScan)
+	}
+	return len(free) > 0
+}
+
+// spacedSince returns when a line was given its present "at most every", or zero if it has had no other.
+func spacedSince(farm *state.State, line *state.Line) (since sample.Time) {
+	every := farm.Rules[line.Latest()].Plan.Records.Every
+	for _, w := range slices.Backward(line.Watches) {
+		if rule := farm.Rules[w.ID]; rule == nil || rule.Trial || rule.Plan.Records == nil || rule.Plan.Records.Every != every {
+			return since
+		}
+		since = w.From
+	}
+	return 0
 }
 
 // repeatOf shortens the test's "for" to what the recording shows of it, since the log may not have all of a long one.
@@ -97,9 +136,15 @@ func repeatOf(farm *state.State, moments []moment) repeat {
 	cond.Tests, cond.Clear.For = []plan.Test{test}, min(cond.Clear.For, plan.Before)
 	r := repeat{job{cond: &cond, cat: cat, farm: farm.Farm, seen: farm.LateAt}, moments, sample.Span{From: moments[0].Time - 1, To: moments[0].until}}
 	for _, m := range moments {
-		r.drafts = append(r.drafts, newDraft(m.ID, m.alert, state.Following{}, &cond))
+		d := newDraft(m.ID, m.alert, state.Following{}, &cond)
+		d.todo, r.drafts = sample.Spans{r.input()}, append(r.drafts, d)
 	}
 	return r
+}
+
+// input is what is read for its turn.
+func (r *repeat) input() sample.Span {
+	return sample.Span{From: r.turn.From + 1 - r.cond.WarmUp(), To: r.turn.To}
 }
 
 // firstMet returns the first second of a turn at which some alert's test was met, or else how far it has read. A silence's alert shows that by itself.
@@ -108,7 +153,7 @@ func (f *Follower) firstMet(ctx context.Context, r *repeat) (at sample.Time, isM
 	if r.drafts[0].isSilence() {
 		return at, true
 	}
-	done := f.play(ctx, &r.job, r.drafts, sample.Span{From: at - r.cond.WarmUp(), To: r.turn.To}, func(plan.Key, int, sample.Time, float64) {}, func(trace *stage.Trace, fed sample.Time) {
+	done := f.play(ctx, &r.job, r.drafts, r.input(), func(plan.Key, int, sample.Time, float64) {}, func(trace *stage.Trace, fed sample.Time) {
 		for !isMet && at <= fed {
 			trace.Advance(at)
 			if isMet = slices.ContainsFunc(r.drafts, func(d *draft) bool { return trace.Meets(d.alert.Key) }); !isMet {

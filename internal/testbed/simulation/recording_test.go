@@ -173,6 +173,54 @@ func TestAFaultIsRecordedIfItLastsUntilItsTurn(t *testing.T) {
 	recordHeat(t, s, func(*run) {}, 10*second, 70*second, 133*second)
 }
 
+func TestALongFaultInABacklogIsRecordedAtEachTurn(t *testing.T) {
+	for name, c := range map[string]struct {
+		cut, back, backlog sample.Time // Live samples stop at cut, and go on at back. The rest come at backlog.
+		want               []sample.Time
+	}{
+		"oldest first":            {5, 250, 250, []sample.Time{10, 70, 130, 190}},
+		"after a later recording": {5, 205, 260, []sample.Time{10, 70, 130, 210}},
+		"after its turns":         {20, 205, 260, []sample.Time{10, 70, 130, 210}},
+	} {
+		t.Run(name, func(t *testing.T) {
+			isHot := func(at sample.Time) bool { return 10 <= at && at < 195 || at == 210 }
+			recordWind(t, isHot, c.cut, c.back, c.backlog, c.want)
+		})
+	}
+}
+
+// recordWind plays a gateway with a backlog, and wants recordings at some times. All are in seconds.
+func recordWind(t *testing.T, isHigh func(sample.Time) bool, cut, back, backlog sample.Time, want []sample.Time) {
+	playHandFedAt(t, 10, false, nil, func(h *handFed) {
+		h.addRecording("read wind speed | record if above 30 | at most every 1 min | snapshot only wind speed")
+		send := func(from, to sample.Time) {
+			var lines []string
+			for at := from * second; at < to*second; at += 100 * milli {
+				speed := map[bool]int{false: 7, true: 37}[isHigh(at/second)]
+				lines = append(lines, fmt.Sprintf(`{"time":%d,"value":%d.%04d}`, (h.origin+at)/milli, speed, at/(100*milli)))
+			}
+			h.publish("windsnap/1/wind_speed", strings.Join(lines, "\n"), false)
+		}
+		for at := sample.Time(1); at < 300; at++ {
+			if h.sleepUntil(at * second); at == backlog {
+				send(cut, back)
+			}
+			if at <= cut || at > back {
+				send(at-1, at)
+			} else { // The connection stays open.
+				h.publish("windsnap/1/power", fmt.Sprintf(`{"time":%d,"value":%d}`, (h.origin+at*second)/milli, at), false)
+			}
+		}
+		var times []sample.Time
+		for _, saved := range slices.Backward(must.Get(h.groups[0].api.Alerts(h.ctx, client.AlertSearch{Reason: api.LinkRecorded}))) {
+			times = append(times, (sample.Time(saved.Time)-h.origin)/second)
+		}
+		if !slices.Equal(times, want) {
+			h.Errorf("it has recorded %v, want %v", times, want)
+		}
+	})
+}
+
 // The gateway sends what is live at once, and its backlog slowly.
 func TestABacklogsFaultIsRecordedAfterALaterOne(t *testing.T) {
 	playHandFedAt(t, 10, false, nil, func(h *handFed) {
