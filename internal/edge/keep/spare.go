@@ -2,6 +2,7 @@ package keep
 
 import (
 	"context"
+	"maps"
 	"slices"
 	"time"
 
@@ -24,17 +25,25 @@ const (
 type spares struct {
 	list  []spare
 	bytes int
-	epoch uint64 // Of the view in which they were last looked through.
+	// They were last looked through in the view of epoch, when the edges' logs had been begun at born.
+	epoch uint64
+	born  map[string]sample.Time
 }
 
 type spare struct {
 	entry   log.Entry
-	holders [2]string
+	holders [2]holder
+}
+
+// holder is an edge with one of its logs. born is zero if the ledger had yet to hear of that.
+type holder struct {
+	edge string
+	born sample.Time
 }
 
 // add keeps an entry that has just been acknowledged.
 func (s *spares) add(e *log.Entry, lane route.Lane) {
-	s.list = append(s.list, spare{*e, [2]string{lane.Primary, lane.Standby}})
+	s.list = append(s.list, spare{*e, [2]holder{{lane.Primary, s.born[lane.Primary]}, {lane.Standby, s.born[lane.Standby]}}})
 	s.bytes += len(e.Data)
 }
 
@@ -46,14 +55,15 @@ func (s *spares) trim(now sample.Time) {
 	}
 }
 
-// orphans takes out the entries whose holders are both down in a new view.
-func (s *spares) orphans(view state.View) (entries []log.Entry) {
-	if view.Epoch == s.epoch {
+// orphans takes out the entries of which each holder is down, or has another log by now.
+func (s *spares) orphans(view state.View, born map[string]sample.Time) (entries []log.Entry) {
+	if view.Epoch == s.epoch && maps.Equal(born, s.born) {
 		return nil
 	}
-	s.epoch = view.Epoch
+	s.epoch, s.born = view.Epoch, born
+	isGone := func(h holder) bool { return view.Edges[h.edge].Role == state.Down || h.born != 0 && h.born != born[h.edge] }
 	s.list = slices.DeleteFunc(s.list, func(one spare) bool {
-		orphaned := view.Edges[one.holders[0]].Role == state.Down && view.Edges[one.holders[1]].Role == state.Down
+		orphaned := isGone(one.holders[0]) && isGone(one.holders[1])
 		if orphaned {
 			entries = append(entries, one.entry)
 			s.bytes -= len(one.entry.Data)
@@ -69,8 +79,14 @@ func (k *Keeper) offerSpares(ctx context.Context) {
 	if table == nil {
 		return
 	}
+	born := map[string]sample.Time{}
+	k.Read(func(farm *state.State) {
+		for edge, disk := range farm.Disks {
+			born[edge] = disk.Born
+		}
+	})
 	k.mu.Lock()
-	orphans := k.spares.orphans(table.View)
+	orphans := k.spares.orphans(table.View, born)
 	k.spares.trim(sample.Now())
 	k.mu.Unlock()
 	if len(orphans) == 0 {

@@ -160,6 +160,12 @@ func TestRollingStepOutlastsBothHolders(t *testing.T) {
 	}
 }
 
+// They are back before any view has both of them down.
+func TestATakerOffersWhatBothHoldersHaveComeBackWithout(t *testing.T) {
+	faults := losing(wipe, 10*milli, 1, 3)
+	playField(t, fieldStory{edges: 5, faults: faults, taps: []tap{{0, 1}}, hotOil: []sample.Time{38 * second}, alerts: 1})
+}
+
 // A switch has a gateway of its own, so nothing shows that its changes are missing. Edges 1 and 2 hold them.
 // One comes back without them while another edge is out of reach.
 func TestSwitchOnALostDiskWhileAnEdgeIsAway(t *testing.T) {
