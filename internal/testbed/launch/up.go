@@ -46,11 +46,11 @@ func (c *Cluster) bringUp(out io.Writer) error {
 	}
 	generate := func(context.Context) error { return c.StartGenerators() }
 	// Other hosts come and go, so this one waits for none of their edges.
-	steps := []func(context.Context) error{generate, c.LoadCatalog}
+	steps := []func(context.Context) error{generate, c.LoadCatalog, c.DeclareTwins}
 	if len(c.Fleet.Place) == 0 {
 		// The generators of a kept run start afresh, and don't send all the time since.
 		forget := func(context.Context) error { return os.RemoveAll(filepath.Join(c.Dir, startFile)) }
-		steps = []func(context.Context) error{c.LoadCatalog, c.AwaitConfig, forget, generate, c.AwaitData}
+		steps = []func(context.Context) error{c.LoadCatalog, c.DeclareTwins, c.AwaitConfig, forget, generate, c.AwaitData}
 	}
 	for _, step := range steps {
 		if err := step(c.ctx); err != nil {

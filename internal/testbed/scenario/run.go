@@ -126,10 +126,10 @@ func (r *Run) setUp(ctx context.Context) error {
 		return err
 	}
 	r.say("Headquarters is up, and has the catalogue.")
-	if r.Record.Story.Twin {
-		if err := r.declareTwins(ctx); err != nil {
-			return err
-		}
+	if err := r.Layout.DeclareTwins(ctx); err != nil && r.Layout.Engine != "" {
+		r.say("That engine takes no declaration of twins, and runs without: %v", err)
+	} else if err != nil {
+		return err
 	}
 	if err := r.addRules(ctx, false); err != nil {
 		return err
