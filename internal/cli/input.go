@@ -141,6 +141,13 @@ func parseUntil(text string) (api.Time, error) {
 	return until, err
 }
 
+// isPackedDate reports whether some digits could be a time of these years with no punctuation, such as 202701101800.
+func isPackedDate(digits string, now time.Time) bool {
+	const layout = "200601021504"
+	t, err := time.Parse(layout[:min(len(digits), len(layout))], digits)
+	return err == nil && t.Year() >= 2000 && t.Year() <= now.Year()+1
+}
+
 // parseTime reads an instant, or a length of time from now: back if direction is -1,
 // and ahead if it is 1. An instant without a zone is UTC, like all that is printed.
 func parseTime(flag, text string, now time.Time, direction time.Duration) (api.Time, error) {
@@ -150,9 +157,11 @@ func parseTime(flag, text string, now time.Time, direction time.Duration) (api.T
 	if d, ok := parseLength(text); ok {
 		return api.At(now.Add(direction * d)), nil
 	}
-	if epoch, err := strconv.ParseInt(text, 10, 64); err == nil && epoch >= 1e8 && epoch < 9e9 {
+	switch epoch, err := strconv.ParseInt(text, 10, 64); {
+	case err != nil || isPackedDate(text, now):
+	case epoch >= 1e8 && epoch < 9e9:
 		return api.At(time.Unix(epoch, 0)), nil
-	} else if err == nil && epoch >= 1e11 && epoch < 9e12 {
+	case epoch >= 1e11 && epoch < 9e12:
 		return api.At(time.UnixMilli(epoch)), nil
 	}
 	for _, layout := range []string{"2006-01-02T15:04:05Z07:00", "2006-01-02T15:04:05", "2006-01-02T15:04Z07:00", "2006-01-02T15:04", "2006-01-02"} {

@@ -14,3 +14,11 @@ func TestATimeMayBeInEpochSecondsOrMilliseconds(t *testing.T) {
 		}
 	}
 }
+
+func TestADateWithNoPunctuationIsNoEpochTime(t *testing.T) {
+	for _, text := range []string{"202701101800", "2027011018", "20270110"} {
+		if got, err := parseTime("since", text, time.Date(2027, 1, 11, 0, 0, 0, 0, time.UTC), -1); err == nil {
+			t.Errorf("%s gives %v", text, got)
+		}
+	}
+}
