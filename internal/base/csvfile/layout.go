@@ -23,6 +23,11 @@ func (r row) count(is func(string) bool) (n int) {
 	return n
 }
 
+// is reports whether some cells, once trimmed, are the row's.
+func (r row) is(cells []string) bool {
+	return slices.EqualFunc(cells, r.cells, func(a, b string) bool { return trim(a) == b })
+}
+
 func (r row) mostly(is func(string) bool) bool { return 2*r.count(is) > r.count(filled) }
 
 // layout is what the start of a file shows.
@@ -208,8 +213,18 @@ func (l *layout) holdsText(column int, c *Column) (text bool) {
 
 // repeatsHead reports whether cells are the header or its units again, as in files joined end to end.
 func (l *layout) repeatsHead(cells []string) bool {
-	same := func(a, b string) bool { return trim(a) == b }
-	return slices.EqualFunc(cells, l.header.cells, same) || slices.ContainsFunc(l.below, func(r row) bool { return slices.EqualFunc(cells, r.cells, same) })
+	return l.header.is(cells) || slices.ContainsFunc(l.below, func(r row) bool { return r.is(cells) })
+}
+
+var pageNumber = regexp.MustCompile(`(?i)^[- ]*(page|seite|p[aá]gina|side|sida|strona|sivu)[ :.]*\d+( *(/|\pL{1,3}) *\d+)?[- ]*$`)
+
+// isPageFurniture reports whether a row is a printed report's page number, or one of the file's titles again.
+func (l *layout) isPageFurniture(cells []string) bool {
+	first := slices.IndexFunc(cells, filled)
+	if isAlone := !slices.ContainsFunc(cells[first+1:], filled); isAlone && pageNumber.MatchString(trim(cells[first])) {
+		return true
+	}
+	return slices.ContainsFunc(l.titles, func(r row) bool { return r.is(cells) })
 }
 
 // decimalMarks judges each column by its own numbers, or else by the whole file's.

@@ -145,8 +145,8 @@ func isComment(cells []string) bool {
 	return strings.HasPrefix(cells[0], "#") && !missing[strings.ToLower(cells[0])]
 }
 
-// Next moves to the next row of data. It passes over empty rows, # comments and
-// repeats of the header. When it returns false, see Err.
+// Next moves to the next row of data. It passes over empty rows, # comments, page numbers and
+// repeats of the header or its titles. When it returns false, see Err.
 func (r *Reader) Next() bool {
 	r.followsHead = false
 	for r.err == nil {
@@ -165,7 +165,7 @@ func (r *Reader) Next() bool {
 		r.line, _ = r.csv.FieldPos(0)
 		hasTooMany := len(cells) > len(r.Columns) && slices.ContainsFunc(cells[len(r.Columns):], filled)
 		switch {
-		case r.line <= r.layout.lastHeadLine || !slices.ContainsFunc(cells, filled) || isComment(cells):
+		case r.line <= r.layout.lastHeadLine || !slices.ContainsFunc(cells, filled) || isComment(cells) || r.layout.isPageFurniture(cells):
 		case r.layout.repeatsHead(cells):
 			r.followsHead = true
 		case r.swallowsRows(hasTooMany):

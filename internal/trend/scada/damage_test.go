@@ -46,6 +46,18 @@ func TestWhatMayBeginAnotherExportRefusesTheFile(t *testing.T) {
 	}
 }
 
+func TestPageNumbersAndFootersRefuseNoFile(t *testing.T) {
+	const title, header, more = "Wind farm report\n", "time,turbine,power,wind speed\n", "2024-03-06 00:00:00,1,5,7\n"
+	for _, rest := range []string{
+		"Page 1 of 2\n" + header + more + "Page 2 of 2\n", ",,,Seite 1/2\n" + title + header + more,
+		more + "Exported by,ann,on request,do not edit\n", more + "Report ends,,no more rows,\nPrinted for ann\n",
+	} {
+		if _, rows, err := imported(t, Import{}, title+goodLines(200)+rest); err != nil || len(rows) != 402 {
+			t.Errorf("with %q, %d values are stored: %v", rest, len(rows), err)
+		}
+	}
+}
+
 func TestAStrayQuoteInAnyColumnRefusesTheFile(t *testing.T) {
 	for opens := range 4 {
 		for closes := range 4 {

@@ -90,13 +90,19 @@ func Open(in io.Reader, cat *catalog.Catalog, o Options) (*File, error) {
 func (f *File) Each(visit func(api.TrendRow, trend.Value) error) error {
 	periods := times{}
 	var err error
+	var head error // The fault of a line that may begin another export. With no values after it, that is only a footer.
 	for f.table.Next() || f.table.Err() != nil {
 		if err != nil && f.lacksTime && f.table.FollowsHead() {
-			return anotherHead(err)
+			head = cmp.Or(head, err)
 		}
 		err, f.lacksTime = f.table.Err(), false
-		if f.table.Resume(); err == nil {
+		if f.table.Resume(); head != nil && f.mayHaveValues() {
+			return anotherHead(head)
+		} else if err == nil {
 			err = f.line(periods, visit)
+		}
+		if f.lacksTime && isOdd(err) && slices.ContainsFunc(f.sensors, f.hasWord) {
+			head = cmp.Or(head, err)
 		}
 		if err := f.Odd.endLine(err); err != nil {
 			return err
@@ -111,9 +117,7 @@ func (f *File) Each(visit func(api.TrendRow, trend.Value) error) error {
 // line visits the current line's sound values. It returns the first odd fault, unless there is a worse one.
 func (f *File) line(periods times, visit func(api.TrendRow, trend.Value) error) (odd error) {
 	place, err := f.place()
-	if f.lacksTime && isOdd(err) && slices.ContainsFunc(f.sensors, f.hasWord) {
-		return anotherHead(err)
-	} else if err != nil {
+	if err != nil {
 		return err
 	}
 	periods[trend.PeriodOf(sample.Time(place.Time))] = true
@@ -134,6 +138,12 @@ func (f *File) line(periods times, visit func(api.TrendRow, trend.Value) error) 
 // anotherHead refuses a file for a line that may begin other columns, units or another zone.
 func anotherHead(fault error) error {
 	return fmt.Errorf("%s. If another export begins there, import it as a file of its own", fault.Error())
+}
+
+// mayHaveValues reports whether the current line has a time, or a number where a sensor's would be.
+func (f *File) mayHaveValues() bool {
+	_, err := new(*f.clock).Time()
+	return err == nil || slices.ContainsFunc(f.sensors, func(s sensor) bool { return f.table.Text(s.columns[mean]) != "" && !f.hasWord(s) })
 }
 
 func (f *File) hasWord(s sensor) bool {
