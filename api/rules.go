@@ -190,6 +190,7 @@ type RuleActivity struct {
 	Noisiest    *PlaceCount `json:"noisiest,omitempty"`     // Where most of them were.
 	Active      int         `json:"active"`                 // Now, however old.
 	ActiveSince Time        `json:"active_since,omitempty"` // The time of the oldest of those.
+	Recordings  int         `json:"recordings,omitempty"`   // In the same time as Alerts, if the rule records.
 }
 
 // PlaceCount is a number of alerts on a turbine, or about a farm or its feeders.

@@ -47,6 +47,17 @@ func TestActivityCountsAWeekAndWhatStillStands(t *testing.T) {
 	equal(t, "the one that never fired", got[2], api.RuleActivity{Rule: rules[1].ID})
 }
 
+func TestActivityCountsOnlyAWeeksRecordings(t *testing.T) {
+	backend, site := headquarters(t)
+	rule := must.Get(site.AddRule(t.Context(), api.RuleRequest{Text: "read power | record if above 1 MW | at most every 7 days", Confirm: true}))
+	for days := range sample.Time(10) {
+		asked, at := records.ByHand{Number: uint64(days), By: records.ByWindsnap, Reason: records.OfRule, Rule: rule.ID}, sample.Now()-days*24*sample.Hour-sample.Hour
+		backend.Put(model.Alert{Alert: asked.Alert(1, 1, at, at)})
+	}
+	got := decode[api.Activity](asAdmin(t, site, http.MethodGet, "/rules/activity", "").body).Rules
+	equal(t, "its week", got[0], api.RuleActivity{Rule: rule.ID, Recordings: 7})
+}
+
 func TestAnAlertHasItsTurbinesOwnName(t *testing.T) {
 	cat := catalog.Reference(1, 2)
 	cat.Farms[0].Turbines[0].Name = "HOT_T10"

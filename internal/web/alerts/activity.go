@@ -24,7 +24,7 @@ type tally struct {
 	places map[[2]int]int // Alerts by farm and turbine.
 }
 
-// RuleActivity counts each rule's alerts of the last week, and those that are still active.
+// RuleActivity counts each rule's alerts or recordings of the last week, and those that are still active.
 func (s *Server) RuleActivity(c *serve.Call) (any, error) {
 	config, err := s.Config()
 	if err != nil {
@@ -45,6 +45,10 @@ func (s *Server) RuleActivity(c *serve.Call) (any, error) {
 		return nil, err
 	}
 	if _, err = s.eachAlert(c, model.Query{Active: new(true)}, func(a *model.Alert) { tallies[a.Rule].countActive(a) }); err != nil {
+		return nil, err
+	}
+	recorded := model.Query{Since: reached, ByHand: true, Linked: new(true), Reason: records.OfRule}
+	if _, err = s.eachAlert(c, recorded, func(a *model.Alert) { tallies[a.ByHand.Rule].countRecording() }); err != nil {
 		return nil, err
 	}
 	out := api.Activity{Since: api.Time(reached), Rules: []api.RuleActivity{}}
@@ -84,6 +88,12 @@ func (t *tally) count(a *model.Alert) {
 	if t.counts(a) {
 		t.Alerts++
 		t.places[[2]int{a.Farm, a.Key.Turbine}]++
+	}
+}
+
+func (t *tally) countRecording() {
+	if t != nil {
+		t.Recordings++
 	}
 }
 

@@ -17,7 +17,7 @@ const activeFor = (of?: RuleActivity): number => (of?.active_since ? between(of.
 export const countedOver = (activity: Activity): string => duration(between(activity.since, instant(Date.now())));
 
 export function AlertCounts({ rule, of, since }: { rule: Rule; of?: RuleActivity; since?: string }): VNode {
-  if (rule.records) return <>{count(rule.coverage!.farms.reduce((sum, farm) => sum + (farm.recorded ?? 0), 0), "recording")}</>;
+  if (rule.records) return <>{of && count(of.recordings ?? 0, "recording")}</>;
   if (!of) return <a href={`/alerts?rule=${rule.id}`}>Alerts</a>;
   const top = of.noisiest;
   return (
