@@ -156,7 +156,11 @@ func (e *Edge) nextSettings(ctx context.Context) (_ takenSettings, isDue bool) {
 		s.file.Refuse(taken, "they don't fit its own file: "+err.Error())
 		return taken, false
 	case !next.Differs(&s.effective, settings.FarmKeys...):
-		_ = s.file.Keep(taken) // If that fails, it is tried again.
+		keep := s.file.Keep
+		if has.Undone != nil && wanted.At < has.Undone.At {
+			keep = s.file.GoBack
+		}
+		_ = keep(taken) // If that fails, it is tried again.
 		return taken, false
 	}
 	var mayAsk bool

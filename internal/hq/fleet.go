@@ -85,6 +85,9 @@ func (h *HQ) Fleet(context.Context) (model.Fleet, error) {
 	if fleet.Upgrade, err = h.desk().News(); err != nil {
 		return fleet, err
 	}
+	if fleet.Upgrading, err = h.desk().Upgrading(); err != nil {
+		return fleet, err
+	}
 	for _, member := range h.archive.Members() {
 		record, err := index.Get[machineRecord](h.archive, index.Machines.Named(member.Name))
 		if err != nil {

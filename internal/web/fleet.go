@@ -38,7 +38,7 @@ func (s *Server) explainFleet(ctx context.Context, fleet model.Fleet) (out api.F
 		err = s.noteMessengers(ctx, out.Farms)
 	}
 	s.noteSiteCertificate(&out)
-	s.noteOutages(&out, fleet.Undelivered)
+	s.noteOutages(&out, &fleet)
 	return out, err
 }
 

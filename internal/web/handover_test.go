@@ -54,6 +54,20 @@ func TestEachOutageSaysWhatToDoAndTheWorstComesFirst(t *testing.T) {
 		"1 warning Machine down; 1 warning One link down; 2 warning Machine down; 0 warning Machine needs an admin")
 }
 
+func TestAnEdgeThatIsDownInAnUpgradeIsNotFirstTakenForBroken(t *testing.T) {
+	backend := webtest.NewBackend(catalog.Reference(2, 1))
+	live := records.EdgeHealth{Name: "a", State: "live", SensorsSeen: 5}
+	health := records.Health{Edges: []records.EdgeHealth{live, live, {Name: "b", State: "down"}}}
+	backend.With(func(s *webtest.State) {
+		s.Fleet.Farms, s.Fleet.Upgrading = []model.Farm{{ID: 1, LinkUp: true, Health: health}, {ID: 2, LinkUp: true, Health: health}}, []int{2}
+	})
+	var upgraded []bool
+	for _, o := range must.Get(webtest.Serve(t, backend, web.Options{}).Fleet(t.Context())).Outages {
+		upgraded = append(upgraded, strings.HasPrefix(o.Next, "Its farm is being upgraded"))
+	}
+	equal(t, "whether each is put down to the upgrade", fmt.Sprint(upgraded), "[false true]")
+}
+
 func TestAFarmsResponderIsToldOfAFailingReceiverOfTheirOwnAndNoMore(t *testing.T) {
 	c := newContractor(t)
 	c.backend.With(func(s *webtest.State) {

@@ -52,6 +52,7 @@ var machineAdvice = []advice{
 	{"disk is stalled", "Disk failing", "Have the disk of MACHINE checked, or replace the machine."},
 	{"cannot be written to disk", "Disk failing", "Have an admin free space on MACHINE, or replace it."},
 	{"Fewer than a majority", "No quorum", "Have the machines that are down started, or their network mended."},
+	{"It has undone version", "Settings undone", "Have an admin look at the farm's settings, on the Admin page."},
 	{records.SettingsAdvice, "Settings differ", "Have an admin look at the farm's settings, on the Admin page."},
 	{"can reach no other edge", "Machine cut off", "Have somebody check the network cable and switch of MACHINE, and that its fellows are on."},
 	{"Its clock is more than", "Clock wrong", "Have an admin set the clock of MACHINE, and check its time server."},
@@ -79,7 +80,7 @@ func sentence(text string) string {
 }
 
 // noteOutages comes last, once the farms and machines have all their problems.
-func (s *Server) noteOutages(fleet *api.Fleet, failing []model.Undelivered) {
+func (s *Server) noteOutages(fleet *api.Fleet, known *model.Fleet) {
 	if fleet.Problem != "" {
 		next := "Open another machine's pages, which may know more. "
 		if s.HQ == nil {
@@ -91,10 +92,11 @@ func (s *Server) noteOutages(fleet *api.Fleet, failing []model.Undelivered) {
 		})
 	}
 	for i := range fleet.Farms {
-		fleet.Outages = append(fleet.Outages, farmOutages(&fleet.Farms[i], s.HQ != nil)...)
+		farm := &fleet.Farms[i]
+		fleet.Outages = append(fleet.Outages, farmOutages(farm, s.HQ != nil, slices.Contains(known.Upgrading, farm.ID))...)
 	}
-	fleet.Outages = append(fleet.Outages, machineOutages(0, fleet.HQ)...)
-	for _, u := range model.Lasting(failing, sample.Time(fleet.Now)) {
+	fleet.Outages = append(fleet.Outages, machineOutages(0, fleet.HQ, false)...)
+	for _, u := range model.Lasting(known.Undelivered, sample.Time(fleet.Now)) {
 		whose := "alerts"
 		if len(u.Farms) > 0 {
 			whose += " of " + api.Numbered("farm", u.Farms)
@@ -114,7 +116,7 @@ func (s *Server) noteOutages(fleet *api.Fleet, failing []model.Undelivered) {
 // laggingRule is how many seconds behind a rule is worth telling everyone about.
 const laggingRule = 10
 
-func farmOutages(f *api.Farm, atHQ bool) (all []api.Outage) {
+func farmOutages(f *api.Farm, atHQ, isUpgrading bool) (all []api.Outage) {
 	for i, problem := range f.Problems {
 		o := api.Outage{Farm: f.ID, Level: api.OutageWarning, What: sentence(problem)}
 		if i == 0 && f.Alerting != api.AlertingYes { // The first says why.
@@ -130,7 +132,7 @@ func farmOutages(f *api.Farm, atHQ bool) (all []api.Outage) {
 	if atHQ && !f.LinkUp { // What it last said of its machines is no news.
 		return all
 	}
-	all = append(all, machineOutages(f.ID, f.Edges)...)
+	all = append(all, machineOutages(f.ID, f.Edges, isUpgrading)...)
 	for _, link := range f.Links {
 		if !link.Up {
 			all = append(all, api.Outage{
@@ -153,13 +155,16 @@ func farmOutages(f *api.Farm, atHQ bool) (all []api.Outage) {
 }
 
 // machineOutages has those that are down first, since the others' problems often follow from that.
-func machineOutages(farm int, machines []api.Machine) []api.Outage {
+func machineOutages(farm int, machines []api.Machine, isUpgrading bool) []api.Outage {
 	var down, all []api.Outage
 	for _, m := range machines {
 		o := api.Outage{Farm: farm, Machine: m.Name, Level: api.OutageWarning}
 		if m.State == "down" {
 			o.Title, o.What, o.Since = "Machine down", m.Name+" is down.", m.Since
 			o.Next = fmt.Sprintf(`Have somebody check the power and network of %s, and start it. If it is gone for good, see "Replace a machine" in the runbook.`, m.Name)
+			if isUpgrading {
+				o.Next = "Its farm is being upgraded: edges restart, and go back by themselves if the release fails. Wait ten minutes first. " + o.Next
+			}
 			down = append(down, o)
 			continue
 		}

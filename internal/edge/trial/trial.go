@@ -102,6 +102,11 @@ func (f *File[T]) Keep(change T) error {
 	return f.change(func(s *State[T]) { *s = State[T]{Kept: change} })
 }
 
+// GoBack is Keep for a change from before one that was undone, which stays noted.
+func (f *File[T]) GoBack(change T) error {
+	return f.change(func(s *State[T]) { *s = State[T]{Kept: change, Undone: s.Undone, Why: s.Why} })
+}
+
 // Fail undoes what is on trial. If that can't be written, the next start counts as another try.
 func (f *File[T]) Fail(why string) {
 	if trying := f.State().Trying; trying != nil {

@@ -16,8 +16,33 @@ const unreported = "has not said what it runs: it must have connected, with rele
 
 // farm is what one has last reported.
 type farm struct {
-	records.Programs
+	report
 	isLinked bool
+}
+
+// report is a farm's, as it is stored.
+type report struct {
+	records.Programs
+	// LastSeen is what its edges that are away last ran. It is only shown, and decides nothing.
+	LastSeen []records.EdgeProgram `cbor:",omitempty"`
+}
+
+// withLastSeen returns the edges, with what each that is away last ran, if that is known.
+func (r *report) withLastSeen() []records.EdgeProgram {
+	edges := slices.Clone(r.Edges)
+	for i, e := range edges {
+		if seen := slices.IndexFunc(r.LastSeen, func(s records.EdgeProgram) bool { return s.Name == e.Name }); e.Away && seen >= 0 {
+			edges[i] = r.LastSeen[seen]
+		}
+	}
+	return edges
+}
+
+// after returns the report that follows, given the farm's next.
+func (r *report) after(next *records.Programs) report {
+	return report{*next, slices.DeleteFunc(r.withLastSeen(), func(seen records.EdgeProgram) bool {
+		return seen.Away || !slices.ContainsFunc(next.Edges, func(e records.EdgeProgram) bool { return e.Away && e.Name == seen.Name })
+	})}
 }
 
 type fleet map[int]farm
@@ -25,11 +50,11 @@ type fleet map[int]farm
 func (d *Desk) fleet() (fleet, error) {
 	farms := fleet{}
 	for id, isLinked := range d.Farms() {
-		report, err := index.Get[records.Programs](d.Index, index.Programs.Key(uint64(id)))
+		stored, err := index.Get[report](d.Index, index.Programs.Key(uint64(id)))
 		if err != nil {
 			return nil, err
 		}
-		farms[id] = farm{*cmp.Or(report.Value, &records.Programs{}), isLinked}
+		farms[id] = farm{*cmp.Or(stored.Value, &report{}), isLinked}
 	}
 	return farms, nil
 }
@@ -114,7 +139,11 @@ func (f farm) hasStragglers(order records.UpgradeOrder) bool {
 
 // progress returns one of the API's states, and more in words.
 func (f farm) progress(order records.UpgradeOrder) (state, detail string) {
-	toLeave := f.count(func(e records.EdgeProgram) bool { return e.MustLeave(&order) })
+	known, away := f, ""
+	if known.Edges = f.withLastSeen(); f.count(func(e records.EdgeProgram) bool { return e.Away }) > 0 {
+		away = f.obstacle(order)
+	}
+	toLeave := known.count(func(e records.EdgeProgram) bool { return e.MustLeave(&order) })
 	switch why := f.failure(order); {
 	case f.Edges == nil:
 		return api.FarmIdle, "it " + unreported
@@ -122,16 +151,16 @@ func (f farm) progress(order records.UpgradeOrder) (state, detail string) {
 		return api.FarmIdle, ""
 	case why != "":
 		return api.FarmFailed, why
-	case !order.Installs() && toLeave+f.count(func(e records.EdgeProgram) bool { return e.Away }) > 0:
+	case !order.Installs() && toLeave+known.count(func(e records.EdgeProgram) bool { return e.Away }) > 0:
 		return api.FarmGoingBack, cmp.Or(f.obstacle(order), fmt.Sprintf("%d of %d edges still run %s", toLeave, len(f.Edges), order.Release))
 	case !order.Installs():
 		return api.FarmWentBack, "from " + order.Release
-	case f.runs(order.Release) && f.kept() == "":
-		return api.FarmFinal, ""
-	case f.runs(order.Release) && order.Goal == records.FinalRelease:
+	case known.runs(order.Release) && known.kept() == "":
+		return api.FarmFinal, away
+	case known.runs(order.Release) && order.Goal == records.FinalRelease:
 		return api.FarmUpgraded, cmp.Or(f.obstacle(order), "it is being made final")
-	case f.runs(order.Release):
-		return api.FarmUpgraded, ""
+	case known.runs(order.Release):
+		return api.FarmUpgraded, away
 	case f.count(func(e records.EdgeProgram) bool { return e.For == order.ID || e.From == order.ID }) == 0:
 		return api.FarmWaiting, cmp.Or(f.obstacle(order), "it has yet to answer")
 	}
@@ -176,14 +205,37 @@ func (f farm) obstacle(order records.UpgradeOrder) string {
 // News is what everybody may know of an upgrade that is not done. Why it has stopped can quote a log.
 func (d *Desk) News() (string, error) {
 	b, _, err := d.read()
-	switch u := b.Latest; {
-	case u == nil || u.State == api.UpgradeDone:
+	u := b.Latest
+	switch {
+	case u == nil || u.State == api.UpgradeDone || err != nil:
 		return "", err
 	case u.State == api.UpgradeRunning:
-		return fmt.Sprintf("The upgrade to %s is in stage %d of %d. Edge machines restart for it, one at a time.", u.Order.Release, u.Begun, len(u.Stages)), err
-	default:
-		return fmt.Sprintf("The upgrade to %s has stopped in stage %d of %d. An admin can see why on the Admin page.", u.Order.Release, u.Begun, len(u.Stages)), err
+		return fmt.Sprintf("The upgrade to %s is in stage %d of %d. Edge machines restart for it, one at a time.", u.Order.Release, u.Begun, len(u.Stages)), nil
 	}
+	if farms, err := d.fleet(); err != nil || b.isClosed(farms) {
+		return "", err
+	}
+	return fmt.Sprintf("The upgrade to %s has stopped in stage %d of %d. An admin can see why on the Admin page.", u.Order.Release, u.Begun, len(u.Stages)), nil
+}
+
+// isClosed reports whether an admin has made the latest upgrade final as far as it came, and no farm has left it since.
+func (b *book) isClosed(farms fleet) (isFinal bool) {
+	for id, order := range b.Orders {
+		if order.Installs() && farms[id].failure(order) != "" {
+			return false
+		}
+		isFinal = isFinal || order.ID == b.Latest.Order.ID && order.Goal == records.FinalRelease
+	}
+	return isFinal
+}
+
+// Upgrading lists the farms that have begun the upgrade that is under way, and not finished it.
+func (d *Desk) Upgrading() ([]int, error) {
+	b, _, err := d.read()
+	if !b.isRunning() {
+		return nil, err
+	}
+	return slices.DeleteFunc(b.Latest.begun(), func(id int) bool { return slices.Contains(b.Latest.Finished, id) }), err
 }
 
 // Show implements model.Upgrader.

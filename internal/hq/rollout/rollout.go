@@ -356,10 +356,14 @@ func (d *Desk) Order(farm int) (records.UpgradeOrder, error) {
 }
 
 // Note stores a farm's report.
-func (d *Desk) Note(ctx context.Context, farm int, report *records.Programs) error {
+func (d *Desk) Note(ctx context.Context, farm int, next *records.Programs) error {
 	return d.Update(ctx, func(batch *archive.Batch) error {
+		stored, err := index.Get[report](d.Index, index.Programs.Key(uint64(farm)))
+		if err != nil {
+			return err
+		}
 		batch.Vital = true
-		index.Set(batch, index.Programs.Key(uint64(farm)), report)
+		index.Set(batch, stored.Key, cmp.Or(stored.Value, &report{}).after(next))
 		return nil
 	})
 }

@@ -55,3 +55,42 @@ func TestANewEdgeCatchesUpWithAFarmThatHasGoneBack(t *testing.T) {
 		}
 	})
 }
+
+func TestAnEdgeThatGoesDownAfterwardsReopensNoUpgrade(t *testing.T) {
+	atHQ(t, func(h *hq) {
+		wantWithEdgeAway := func(state string) {
+			t.Helper()
+			for range 2 {
+				h.do(h.Note(t.Context(), 1, &records.Programs{Edges: []records.EdgeProgram{{Name: "edge1", Away: true}}}))
+			}
+			if got := must.Get(h.Show()).Farms[0]; got.State != state {
+				t.Errorf("it is %+v, want %s", got, state)
+			}
+		}
+		h.do(h.start("0.6.1", []int{1}))
+		wantWithEdgeAway(api.FarmWaiting)
+		h.hear(1, "0.6.1", "")
+		wantWithEdgeAway(api.FarmUpgraded)
+		h.hear(1, "0.6.1", "")
+		must.Get(h.GoBack(t.Context(), []int{1}, "ann"))
+		wantWithEdgeAway(api.FarmGoingBack)
+		h.hear(1, "0.6.0", "")
+		wantWithEdgeAway(api.FarmWentBack)
+	})
+}
+
+func TestAStoppedUpgradeIsNoNewsOnceItIsMadeFinal(t *testing.T) {
+	atHQ(t, func(h *hq) {
+		h.do(h.start("0.6.1", []int{1, 2}))
+		h.hear(1, "0.6.1", "")
+		if got := must.Get(h.Upgrading()); len(got) != 1 || got[0] != 2 {
+			t.Errorf("the farms %v are being upgraded", got)
+		}
+		h.hear(2, "0.6.0", "it kept stopping")
+		before := must.Get(h.News())
+		must.Get(h.MakeFinal(t.Context(), nil))
+		if after := must.Get(h.News()); !strings.Contains(before, "has stopped") || after != "" {
+			t.Errorf("the news is %q, and then %q", before, after)
+		}
+	})
+}

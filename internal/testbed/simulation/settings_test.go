@@ -247,6 +247,18 @@ func TestSettingsThatCutAFarmOffAreUndone(t *testing.T) {
 	}
 }
 
+func TestAFarmsFirstSettingsAreStillSaidToBeUndone(t *testing.T) {
+	play(t, small(), func(r *run) {
+		newRollout(r).set(second, 1, nowhere)
+		r.at(150*second, func() {})
+	}, func(r *run) {
+		outages := must.Get(r.groups[0].api.Fleet(r.ctx)).Outages
+		if !slices.ContainsFunc(outages, func(o api.Outage) bool { return o.Title == "Settings undone" && strings.Contains(o.What, "version 1") }) {
+			r.Errorf("Fleet says %+v", outages)
+		}
+	})
+}
+
 func TestEdgesThatHaveTakenAVersionGoBackWhenAnotherUndoesIt(t *testing.T) {
 	var o *rollout
 	play(t, alerting(10*second), func(r *run) {

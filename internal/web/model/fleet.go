@@ -16,6 +16,7 @@ type Fleet struct {
 	BackedUp    sample.Time   // The time of the last scheduled backup, or zero.
 	Undelivered []Undelivered // Only at headquarters.
 	Upgrade     string        // As in api.Fleet.
+	Upgrading   []int         // The farms whose edges restart for it now.
 }
 
 // Farm is the latest that is known of one farm.
