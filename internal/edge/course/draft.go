@@ -38,8 +38,8 @@ type draft struct {
 	unread, away sample.Spans
 	// accounted is where some tested value held, or the farm has lost the input. In the rest of todo, the sources gave nothing good to test.
 	accounted sample.Spans
-	// silent is where the source of the tested sensors gave nothing at all.
-	silent sample.Spans
+	// gaps is where some sensor that it tests had no sample, and lost where that may be the farm's doing.
+	gaps, lost sample.Spans
 }
 
 func newDraft(id records.AlertID, alert *state.Alert, was state.Following, cond *plan.Condition) *draft {
@@ -132,35 +132,35 @@ func (d *draft) account(span sample.Span) {
 }
 
 // untested returns where a worse value may lie because samples were missing or bad. A gate may have been closed instead,
-// so under one only a gap counts.
+// so under one only a gap counts. A gap in one member of a group counts though the others are tested.
 func (d *draft) untested() sample.Spans {
 	if !d.HasWorst(d.severity) {
 		return nil
 	}
-	untested := d.todo.Minus(d.accounted)
+	untested, gaps := d.todo.Minus(d.accounted), d.gaps.Minus(d.lost)
 	if len(d.While) > 0 {
-		return untested.Minus(untested.Minus(d.silent))
+		untested = untested.Minus(untested.Minus(gaps))
+	}
+	if d.alert.Key.Sensor == 0 {
+		untested = untested.Union(d.todo.Minus(d.todo.Minus(gaps)))
 	}
 	return untested
 }
 
-// testsOnly reports whether the alert has no value without a group.
-func (d *draft) testsOnly(g sample.Group) bool {
-	key := d.alert.Key
-	return g.Turbine == key.Turbine && (key.Sensor != 0 && key.Kind == g.Kind || len(d.Read) == 1 && d.Read[0].Kind == g.Kind)
+// noteGap takes one of a sensor, whose turbine has a part in the alerts of some place.
+func (d *draft) noteGap(sensor, place plan.Key, gap sample.Span) {
+	if d.alert.Key == sensor || d.alert.Key == place {
+		d.gaps.Put(gap)
+	}
 }
 
 // noteHole takes a hole in the input.
-func (d *draft) noteHole(g sample.Group, hole series.Hole) {
-	if !series.LostByFarm(hole.Reason) {
-		if !hole.Some && d.testsOnly(g) {
-			d.silent = d.silent.Add(hole.Span)
-		}
+func (d *draft) noteHole(hole series.Hole) {
+	if !series.LostByFarm(hole.Reason) || hole.Span.Empty() {
 		return
 	}
-	if !hole.Span.Empty() {
-		d.account(hole.Span)
-	}
+	d.account(hole.Span)
+	d.lost.Put(sample.Span{From: hole.Span.From, To: hole.Span.To + d.holds()})
 	lacking := d.todo.Clip(hole.Span)
 	if d.unread = d.unread.Union(lacking); hole.Open {
 		d.away = d.away.Union(d.todo.Clip(sample.Span{From: hole.Span.From, To: hole.Span.To + d.LookBack()}))

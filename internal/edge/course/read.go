@@ -194,7 +194,9 @@ func (f *Follower) play(ctx context.Context, j *job, drafts []*draft, span sampl
 	}
 	trace := stage.NewTrace(j.cond, j.cat, j.farm, keys, span.From, see)
 	inputs, rate := trace.Inputs(), 1.0
+	var silences []gaps
 	for _, g := range inputs {
+		silences = append(silences, gapsOf(j.cond, trace, g, span.From))
 		rate += state.Rate(j.cat, j.farm, g)
 	}
 	stride := sample.Time(min(max(strideSamples/rate, 1), 600)) * sample.Second
@@ -212,7 +214,7 @@ func (f *Follower) play(ctx context.Context, j *job, drafts []*draft, span sampl
 		sched.Do(ctx, func() {
 			for i, g := range inputs {
 				trace.FeedAll(g.Turbine, stretches[i].Runs, got)
-				noteHoles(drafts, g, stretches[i].Holes, got)
+				j.noteMissing(drafts, g, &stretches[i], got, silences[i])
 			}
 			if pause != nil {
 				pause(trace, got.To)
@@ -226,11 +228,18 @@ func (f *Follower) play(ctx context.Context, j *job, drafts []*draft, span sampl
 	return done
 }
 
-func noteHoles(drafts []*draft, g sample.Group, holes []series.Hole, within sample.Span) {
-	for _, hole := range holes {
+// noteMissing tells some drafts what a group lacks in a span.
+func (j *job) noteMissing(drafts []*draft, g sample.Group, got *series.Stretch, within sample.Span, gaps gaps) {
+	for _, hole := range got.Holes {
 		hole.Span = hole.Span.Clip(within)
 		for _, d := range drafts {
-			d.noteHole(g, hole)
+			d.noteHole(hole)
 		}
 	}
+	gaps.find(got.Runs, within.To, func(sensor int, gap sample.Span) {
+		key, place := plan.Key{Turbine: g.Turbine, Kind: g.Kind, Sensor: sensor + 1}, j.cond.PlaceOf(j.cat.Farm(j.farm).Turbine(g.Turbine))
+		for _, d := range drafts {
+			d.noteGap(key, place, gap)
+		}
+	})
 }

@@ -29,6 +29,8 @@ type rig struct {
 	was   state.Following
 	value func(at sample.Time) float64
 	lost  series.Hole
+	// secondLacks is when turbine 2, if there is one, has no samples.
+	secondLacks sample.Span
 }
 
 func withRig(t *testing.T, text string, at sample.Time, value func(sample.Time) float64, test func(*rig)) {
@@ -51,7 +53,7 @@ func (r *rig) fetch(_ context.Context, g sample.Group, span sample.Span, _ bool,
 		stretch.Holes = []series.Hole{r.lost}
 	}
 	for t := span.From/second*second + second; t <= span.To; t += second {
-		if !r.lost.Span.Has(t) {
+		if !r.lost.Span.Has(t) && (g.Turbine != 2 || !r.secondLacks.Has(t)) {
 			values := binary.LittleEndian.AppendUint32(nil, math.Float32bits(float32(r.value(t-r.t0))))
 			stretch.Runs = (&sample.Run{Kind: g.Kind, Sensors: 1, Count: 1, Start: t, Seq: uint64(t / second), Values: values}).Append(stretch.Runs)
 		}

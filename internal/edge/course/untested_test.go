@@ -6,6 +6,7 @@ import (
 	"strings"
 	"testing"
 
+	"github.com/windsnap/windsnap/internal/catalog"
 	"github.com/windsnap/windsnap/internal/edge/series"
 	"github.com/windsnap/windsnap/internal/edge/state"
 	"github.com/windsnap/windsnap/internal/rule/plan"
@@ -48,6 +49,23 @@ func TestAGapUnderAGateIsUnread(t *testing.T) {
 			r.Errorf("%v is unread", got)
 		}
 	})
+}
+
+// The second turbine sends nothing for a while, and leaves no hole.
+func TestAGapOfOneMemberOfAGroupIsUnread(t *testing.T) {
+	for _, step := range []string{"group by farm", "group by farm | take highest"} {
+		withRig(t, step+" | alert if above 30", 101*second, hill, func(r *rig) {
+			r.job.cat, r.alert.Key, r.secondLacks = catalog.Reference(1, 2), plan.Key{}, r.span(590*second, 620*second)
+			r.readAt(610 * second)
+			if got, want := r.readAt(700*second).Unread, (sample.Spans{r.span(590*second+plan.Stale, 621*second-1)}); !reflect.DeepEqual(got, want) {
+				r.Errorf("with %q, %v is unread, want %v", step, got, want)
+			}
+			r.secondLacks, r.was.Stale = sample.Span{}, []state.Stale{{Span: r.span(590*second, 621*second)}}
+			if got := r.readAt(800 * second).Unread; len(got) > 0 {
+				r.Errorf("with %q, %v is still unread", step, got)
+			}
+		})
+	}
 }
 
 func TestWholeInputLeavesNothingUnread(t *testing.T) {

@@ -46,6 +46,9 @@ func (r *Trace) add(t sample.Time, column int, values []float64, restated bool) 
 // Inputs is Task.Inputs.
 func (r *Trace) Inputs() []sample.Group { return r.task.Inputs() }
 
+// InputSensors is Task.InputSensors.
+func (r *Trace) InputSensors(g sample.Group) map[int]sample.Time { return r.task.InputSensors(g) }
+
 // FeedAll is Task.FeedAll.
 func (r *Trace) FeedAll(turbine int, runs []byte, span sample.Span) {
 	r.task.FeedAll(turbine, runs, span)

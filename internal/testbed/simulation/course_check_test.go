@@ -159,7 +159,7 @@ func (a *audit) checkLook(c *api.Course, own api.Picture, checked map[string]*re
 	}
 }
 
-// checkUnread holds that a curve lists each time in which there was nothing to test, and no other unless its farm has had a fault.
+// checkUnread holds that a curve lists each time in which there was nothing to test or a member of its group sent nothing, and no other unless its farm has had a fault.
 // It returns the times whose values the farm may so have lacked.
 func (a *audit) checkUnread(c *api.Course, o *offline, unsure sample.Spans) (lacked sample.Spans) {
 	const mostListed = 8 // Beyond that, the oldest are joined.
@@ -172,12 +172,13 @@ func (a *audit) checkUnread(c *api.Course, o *offline, unsure sample.Spans) (lac
 			}
 		}
 	}
+	thinned := memberGaps(c, o)
 	hadFault := a.holdMB != nil || slices.ContainsFunc(a.faults, func(f fault) bool { return f.farm == c.Alert.Farm })
 	for i, unread := range c.Alert.Unread {
 		span := spanOf(unread)
 		listed.Put(span)
 		tested := held.Clip(span)
-		needless := tested.Minus(stretched(unsure, holds))
+		needless := tested.Minus(thinned).Minus(stretched(unsure, holds))
 		if i == 0 && len(c.Alert.Unread) == mostListed { // Only its ends are known to be those of such times.
 			needless = needless.Minus(sample.Spans{{From: span.From + 1, To: span.To - 1}})
 		}
@@ -190,11 +191,26 @@ func (a *audit) checkUnread(c *api.Course, o *offline, unsure sample.Spans) (lac
 		}
 	}
 	if c.Alert.Worst != nil && len(o.While) == 0 {
-		for _, blank := range held.Union(stretched(listed, holds)).Union(stretched(unsure, holds)).Holes(spanOf(*c.Span)) {
-			a.fail("course, unread: %s had no value to test in %s, and lists only %+v", a.describe(c.Alert), a.relative(blank), c.Alert.Unread)
+		for _, blank := range held.Minus(thinned).Union(stretched(listed, holds)).Union(stretched(unsure, holds)).Holes(spanOf(*c.Span)) {
+			a.fail("course, unread: %s lacked a value to test in %s, and lists only %+v", a.describe(c.Alert), a.relative(blank), c.Alert.Unread)
 		}
 	}
 	return lacked
+}
+
+// memberGaps returns where some sensor of an alert's group has no sample that still holds.
+func memberGaps(c *api.Course, o *offline) (gaps sample.Spans) {
+	if c.Alert.Key.Sensor != 0 {
+		return nil
+	}
+	for _, key := range o.Keys(0, c.Alert.Key) {
+		var held sample.Spans
+		for _, p := range o.Read(0, key) {
+			held.Put(sample.Span{From: p.Time - 1, To: p.Time + plan.StaleAfter(o.Condition.Read)})
+		}
+		gaps = gaps.Union(held.Holes(spanOf(*c.Span)))
+	}
+	return gaps
 }
 
 func stretched(spans sample.Spans, by sample.Time) (out sample.Spans) {

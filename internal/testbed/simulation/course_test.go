@@ -143,6 +143,18 @@ func TestACourseTakesInLateSamples(t *testing.T) {
 	}, hasWholeStory)
 }
 
+func TestACourseListsAGapInOneMemberOfItsGroup(t *testing.T) {
+	acrossFarm := rule{"across the farm", "read gearbox oil temp | group by farm | take highest | alert if above 95 for 40s | snapshot only power", warming.anomaly}
+	s := small(acrossFarm)
+	s.trip(acrossFarm, 1, 2, 10*second)
+	s.events = append(s.events, sim.Event{Type: sim.Gap, Farm: 1, Turbine: 3, Kind: "gearbox oil temp", At: 70 * second, For: 15 * second})
+	play(t, s, nil, func(r *run) {
+		if unread := r.auditCourses()[0].Alert.Unread; len(unread) != 1 || !spanOf(unread[0]).Has(r.origin+80*second) {
+			r.Errorf("%+v is unread", unread)
+		}
+	})
+}
+
 func TestAStormSharesItsLinkedSnapshots(t *testing.T) {
 	s := small(slowStorm)
 	s.trip(slowStorm, 1, 0, 5*second)
