@@ -13,5 +13,9 @@
 
 The first two also pass on real processes.
 
-**Open.** A worst value has no caveat for a gap in one member of a group, while others are tested: `TestKnownAGapOfOneMemberOfAGroupIsUnread`. A hole doesn't say which sensors it is of, and one that is dead for good would mark every course.
-Headquarters once lacked an alert's worst value and links after a disk image. One later run did not show it.
+**One member of a group.** A worst value had no caveat for a gap in one member while others were tested. Gaps are now found in each tested sensor's own rows, also under a gate.
+A first try went by the holes, and passed its unit test. A story showed that a batch gateway leaves no hole for a time in which it took no samples.
+A sensor that is dead for good marks its group's courses, since a worse value may lie there. One member's bad samples don't count.
+The tests are `TestAGapOfOneMemberOfAGroupIsUnread` and `TestACourseListsAGapInOneMemberOfItsGroup`. The simulation's check forbade such an `unread` with no fault of the farm, and now demands it.
+
+The loss of a course after a disk image is [course-image](course-image.md).

@@ -8,4 +8,4 @@ An independent test of a reliability engineer's work with 0.6.0 found it, and on
 
 **Test.** `TestAPeakThatItsSourceDidNotGiveIsUnreadUntilItComes`. The simulation's check of courses allowed no `unread` without a fault of the farm. It now allows those in which the oracle has no value either, excuses nothing by them, and demands them.
 
-Still open: under `only while` or `only within`, the trace can't tell a closed gate from a gap. One dead member of a group is not listed either.
+[course-words](course-words.md) has the gaps under a gate, and those of one member of a group.

@@ -19,9 +19,17 @@
 | The dialogs for settings and receivers refused every Save after somebody else's | They show theirs, and ask which stands | "a draft that was overtaken can still be saved", "a stale form of a receiver can still be saved" |
 | Unticking "link lost" gave an error about `link_restored` | The events that follow from it go with it | The second of those |
 | Narrow screens cut off Sign out and the buttons of settings | They stay in view | "no narrow screen hides a version's button" |
+| An edge that went down had a finished upgrade "switching", or "going back", again | Headquarters shows what that edge last ran | `TestAnEdgeThatGoesDownAfterwardsReopensNoUpgrade` |
+| Fleet advised replacing a machine that an upgrade's trial had down | It tells of the upgrade first | `TestAnEdgeThatIsDownInAnUpgradeIsNotFirstTakenForBroken` |
+| "The upgrade has stopped" stayed after Make final | It goes then, unless a farm has gone back from its order | `TestAStoppedUpgradeIsNoNewsOnceItIsMadeFinal` |
+| A farm's first settings were said to be undone for only 9 s, and later ones as "Settings differ" | Going back keeps the note, whose title is "Settings undone" | `TestAFarmsFirstSettingsAreStillSaidToBeUndone` |
 
 The finders' stories of the first seven pass on real processes.
 
-**Open,** with no fix tried:
+Three came from fixes of this release, and were found by reading those:
 
-- Fleet's words for an upgrade or a change of settings can be stale.
+| How it showed | Fix | Test |
+|---|---|---|
+| The list of rules had all of a rule's recordings under "In the last 7 days" | `GET /rules/activity` counts that week's | `TestActivityCountsOnlyAWeeksRecordings` |
+| `--since 202701101800` was read as milliseconds, in 1976 | Digits that are also a date of these years are refused | `TestADateWithNoPunctuationIsNoEpochTime` |
+| A SCADA file was refused for "Page 1 of 2", or a footer of words | Page numbers and repeated titles are passed over. Words refuse a file only if values follow them | `TestPageNumbersAndFootersRefuseNoFile` |
