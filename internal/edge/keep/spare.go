@@ -61,7 +61,9 @@ func (s *spares) orphans(view state.View, born map[string]sample.Time) (entries 
 		return nil
 	}
 	s.epoch, s.born = view.Epoch, born
-	isGone := func(h holder) bool { return view.Edges[h.edge].Role == state.Down || h.born != 0 && h.born != born[h.edge] }
+	isGone := func(h holder) bool {
+		return view.Edges[h.edge].Role == state.Down || h.born != 0 && h.born != born[h.edge]
+	}
 	s.list = slices.DeleteFunc(s.list, func(one spare) bool {
 		orphaned := isGone(one.holders[0]) && isGone(one.holders[1])
 		if orphaned {

@@ -200,7 +200,7 @@ func (a *audit) checkUnread(c *api.Course, o *offline, unsure sample.Spans) (lac
 
 // memberGaps returns where some sensor of an alert's group has no sample that still holds.
 func memberGaps(c *api.Course, o *offline) (gaps sample.Spans) {
-	if c.Alert.Key.Sensor != 0 {
+	if c.Alert.Sensor != 0 {
 		return nil
 	}
 	for _, key := range o.Keys(0, c.Alert.Key) {
