@@ -15,4 +15,4 @@ Such a command that is applied twice takes one snapshot, but counts two in cover
 
 **Left as it is.** A rule of silence still looks back 15 minutes, since it reads no log that would show a blackout.
 
-**Tests.** `TestALongFaultInABacklogIsRecordedAtEachTurn`, of which two cases in three failed before, and `TestATurnIsReadAgainWhereItsInputCameLateOrWasAway`. No story has a backlog of over 15 minutes.
+**Tests.** `TestALongFaultInABacklogIsRecordedAtEachTurn`, of which three cases in four failed before, and `TestATurnIsReadAgainWhereItsInputCameLateOrWasAway`.

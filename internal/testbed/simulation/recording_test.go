@@ -181,6 +181,7 @@ func TestALongFaultInABacklogIsRecordedAtEachTurn(t *testing.T) {
 		"oldest first":            {5, 250, 250, []sample.Time{10, 70, 130, 190}},
 		"after a later recording": {5, 205, 260, []sample.Time{10, 70, 130, 210}},
 		"after its turns":         {20, 205, 260, []sample.Time{10, 70, 130, 210}},
+		"long after its alert":    {20, 1150, 1150, []sample.Time{10, 70, 130, 190}},
 	} {
 		t.Run(name, func(t *testing.T) {
 			isHot := func(at sample.Time) bool { return 10 <= at && at < 195 || at == 210 }
@@ -201,7 +202,7 @@ func recordWind(t *testing.T, isHigh func(sample.Time) bool, cut, back, backlog 
 			}
 			h.publish("windsnap/1/wind_speed", strings.Join(lines, "\n"), false)
 		}
-		for at := sample.Time(1); at < 300; at++ {
+		for at := sample.Time(1); at < backlog+50; at++ {
 			if h.sleepUntil(at * second); at == backlog {
 				send(cut, back)
 			}
