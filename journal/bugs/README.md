@@ -17,14 +17,14 @@ With "No wrong answer", what is left concerns only tests, cost or reach. Open on
 | [slow-not-dated](slow-not-dated.md) | after a failover, a slow sensor's record is `not_dated` | Mended |
 | [steady-step](steady-step.md) | a steady sensor's record lists no step of its clock | Open |
 | [backlog-bytes](backlog-bytes.md) | samples cross the link again | Mended in part |
-| [small-words](small-words.md) | small faults of the tools and pages | Mended in part |
-| [course-words](course-words.md) | a slow fault's course, the event log and the grid report say some untrue things | Mended in part |
+| [small-words](small-words.md) | small faults of the tools and pages | Mended |
+| [course-words](course-words.md) | a slow fault's course, the event log and the grid report say some untrue things | Mended |
 | [wallclock-5](wallclock-5.md) | edges that start with their clocks behind lose a field gateway's alerts | Mended in part |
 | [reader-away](reader-away.md) | the time in which no edge reads a turbine is put down to its source | Mended in part |
 | [brink-2](brink-2.md) | a rule of silence unpacks a whole backlog, and an edge passes 4 GiB | Mended in part |
 | [brink-3](brink-3.md) | a backlog of over 10 minutes has every sample dated again | Mended in part |
 | [count-of-sensors](count-of-sensors.md) | health reads a backlog's notices again and again | Mended in part |
-| [engineer-3](engineer-3.md) | the worst value had no caveat when the peak was not seen | Mended in part |
+| [engineer-3](engineer-3.md) | the worst value had no caveat when the peak was not seen | Mended |
 | [seed-92002316](seed-92002316.md) | a reboot's gap is `not_dated` during a later backlog | Mended |
 | [gauge-5](gauge-5.md) | one slow path between two edges keeps gateways out of an idle edge | Mended in part |
 | [last-batches-unread](last-batches-unread.md) | a busy edge drops the last batches of a gateway that has died | Mended in part |
@@ -61,6 +61,12 @@ With "No wrong answer", what is left concerns only tests, cost or reach. Open on
 | [hinge-5](hinge-5.md) | a case's export gives two sensors one name | Mended |
 | [steward-4](steward-4.md) | a line that is cut inside a number is stored | Mended |
 | [latch-8](latch-8.md) | after the link's outage, separate alerts are in no message | Mended |
+| [onset-away](onset-away.md) | a slow fault's onset and worst value were wrong for good if two edges were away | Mended |
+| [course-image](course-image.md) | headquarters lacked an alert's worst value and links after a disk image | Mended |
+| [backlog-repeats](backlog-repeats.md) | `at most every` lost the repeats of a long fault in a backlog | Mended |
+| [wiped-holders](wiped-holders.md) | a taker's spares were not offered if both holders came back at once with empty disks | Mended |
+| [up-twins](up-twins.md) | `twin = true` in a fleet file declared no twin under `windsnap up` | Mended |
+| [event-marks](event-marks.md) | events have no mark of a doubtful clock, and a trend rounds a large code | No wrong answer |
 | [at-most-every](at-most-every.md) | `at most every` misses recordings | Mended |
 | [steward-8](steward-8.md) | after a full disk and a restart, a true alert is withdrawn | Mended |
 | [seed-91001664](seed-91001664.md) | a complete record gets its late samples only after 10 minutes | Mended |
