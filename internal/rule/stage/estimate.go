@@ -45,6 +45,7 @@ const (
 	bytesPerInput  = 1 << 10 // For each group that a task reads.
 	bytesPerSensor = 500     // Its place in a reader and in the detector.
 	bytesPerKey    = 150     // At each step, besides its window and outputs.
+	bytesPerCount  = 50      // For each sensor, and each test of silence.
 	bytesPerPane   = 25
 	bytesPerValue  = 8
 	bytesPerBin    = 56 // Of a band, with its tap.
@@ -100,6 +101,11 @@ func Estimate(c *plan.Condition, cat *catalog.Catalog, farm int) Load {
 	}
 	bytes := n.tasks*bytesPerTask + n.inputs*bytesPerInput + (n.sensors+n.others)*bytesPerSensor
 	ns := (n.tasks*nsPerAdvance+n.inputs*nsPerRun+(n.sensors+n.others)*nsPerSensor)/plan.Tick.Seconds() + n.rate*nsPerSample
+	for i := range c.Tests {
+		if c.Tests[i].Check == plan.Silent {
+			bytes += n.sensors * bytesPerCount
+		}
+	}
 	in, period, copies := n.sensors, firstPeriod(c, n.fastest), 1.0
 	members := 0.0 // What a turnover follows of the last total or count.
 	for i := range c.Steps {
