@@ -86,11 +86,15 @@ func withOldCopiesUnheard(rest *log.Entry, id log.ID, old []log.Entry) *log.Entr
 }
 
 // withCopiedLifeUnheard marks the changes and signs of life that the other leg has brought.
-func (k *Keeper) withCopiedLifeUnheard(f *firsts, table *route.Table, e *log.Entry) *log.Entry {
+// An edge that is alone can't tell, and hears nothing late. It can answer none of it either, so all is sent again.
+func (k *Keeper) withCopiedLifeUnheard(f *firsts, table *route.Table, e *log.Entry, p patience) *log.Entry {
 	if f.lifeFrom == 0 || f.placedAt != table.PlacedAt {
 		f.lifeFrom, f.placedAt = sample.Now(), table.PlacedAt
 	}
 	onChange := table.OnChange(e.Kinds)
+	if table.Alone && p != unawaited {
+		return series.WithLateUnheard(e, onChange)
+	}
 	if e.Span.From < f.lifeFrom+series.CopiesFrom && series.HasLateLife(e, onChange) {
 		f.life.Learn(k.log.Read(series.LifeQuery(e, onChange)).Entries, e, onChange)
 	}

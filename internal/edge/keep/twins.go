@@ -83,7 +83,7 @@ func (k *Keeper) holdTwin(e *log.Entry, h *held) {
 	f.forget(now)
 	table := k.table.Load()
 	if e.Flags != 0 {
-		k.logAndCopy(withID(k.withCopiedLifeUnheard(f, table, e), e), h, nil)
+		k.logAndCopy(withID(k.withCopiedLifeUnheard(f, table, e, h.patience), e), h, nil)
 		return
 	}
 	rest, awaited, differs := withoutRepeats(e, k.near(f, e))
@@ -94,7 +94,7 @@ func (k *Keeper) holdTwin(e *log.Entry, h *held) {
 		}
 	}
 	if rest != nil {
-		rest = withID(k.withCopiedLifeUnheard(f, table, withOldCopiesUnheard(rest, e.ID, old.Entries)), e)
+		rest = withID(k.withCopiedLifeUnheard(f, table, withOldCopiesUnheard(rest, e.ID, old.Entries), h.patience), e)
 		f.keepInOrder(rest, k.Mesh.FarmTime())
 		own := h
 		if awaited != nil { // Its sender waits for those too.

@@ -10,7 +10,7 @@ import (
 
 // A report-on-change sensor is heard by its changes, and by its source's signs of life. A twin's legs bring each of those twice,
 // and the later must not be heard on its arrival. Signs can't be compared as samples are, since each leg's are cut differently.
-// So one is a copy if the other leg has shown life for its time, and its own has not: what goes over its own time again may be a clock's step.
+// So one is a copy if the other leg has shown life for its time, and its own has not been that far: what goes back may be a clock's step.
 // Signs name no leg. They go by the process that took them, since the legs have no edge in common.
 
 const (
@@ -38,11 +38,12 @@ func witnessOf(r *Reading, kind sample.KindID) witness {
 	return witness{r.origin(), kind, r.Mode == Alive && r.Status != 0}
 }
 
-// shownBy is what one process has taken. heard leaves out the copies, and before the last arrival.
+// shownBy is what one process has taken. heard leaves out the copies.
 type shownBy struct {
-	taker              uint64
-	heard, all, before sample.Spans
-	arrived            sample.Time
+	taker uint64
+	heard sample.Spans
+	// reached is its latest time, and before what that was until the last arrival.
+	reached, before, arrived sample.Time
 }
 
 // lifeOf returns the time for which a reading shows life, and how late it is.
@@ -96,19 +97,24 @@ func (all *ShownLife) Learn(found []log.Entry, e *log.Entry, onChange sample.Kin
 
 // Take learns from an entry, for some report-on-change kinds. It returns one in which the copies are marked.
 func (all *ShownLife) Take(e *log.Entry, onChange sample.Kinds) *log.Entry {
-	if !e.Kinds.Meets(onChange) {
+	return withMarks(e, onChange, func(kind sample.KindID, r *Reading) bool { return all.take(e, kind, r) })
+}
+
+// withMarks shows a function each reading of some kinds. That reports whether it has changed one.
+func withMarks(e *log.Entry, kinds sample.Kinds, mark func(sample.KindID, *Reading) bool) *log.Entry {
+	if !e.Kinds.Meets(kinds) {
 		return e
 	}
 	marked, hasMarks := new(*e), false
 	marked.Data = nil
 	for kind, section := range e.FieldSections {
 		var readings []Reading
-		if onChange.Has(kind) {
+		if kinds.Has(kind) {
 			readings = slices.Collect(Readings(log.SectionBody(section)))
 		}
 		marks := 0
 		for i := range readings {
-			if all.take(e, kind, &readings[i]) {
+			if mark(kind, &readings[i]) {
 				marks++
 			}
 		}
@@ -133,9 +139,11 @@ func (all *ShownLife) take(e *log.Entry, kind sample.KindID, r *Reading) bool {
 	who := witnessOf(r, kind)
 	own := all.of(who, e.ID.Taker)
 	if e.Arrived > own.arrived {
-		own.before, own.arrived = own.all, e.Arrived
+		own.before, own.arrived = own.reached, e.Arrived
 	}
-	own.all = withLife(own.all, span)
+	if own.reached = max(own.reached, span.To); span.To < own.before-AliveGap { // What it had shown may be of a clock's first run.
+		own.heard = own.heard.Clip(sample.Span{To: span.To})
+	}
 	if r.lags() || !r.isHeard() {
 		return false
 	}
@@ -149,16 +157,37 @@ func (all *ShownLife) take(e *log.Entry, kind sample.KindID, r *Reading) bool {
 	hasShown := func(other *shownBy) bool {
 		return other != own && (other.heard.Covers(shown) || other.heard.Covers(span))
 	}
-	switch isCopy := lag > CopiesFrom && !own.before.Covers(span) && slices.ContainsFunc(all.byWitness[who], hasShown); {
+	switch isCopy := lag > CopiesFrom && span.To > own.before && slices.ContainsFunc(all.byWitness[who], hasShown); {
 	case !isCopy:
 		own.heard = withLife(own.heard, span)
 		return false
-	case who.isBeat:
-		r.Guess = IsNew
 	default:
+		r.markAsCopy()
+		return true
+	}
+}
+
+func (r *Reading) markAsCopy() {
+	if r.Mode == Alive && r.Status != 0 {
+		r.Guess = IsNew
+	} else {
 		r.Catalog |= isLeg | laggingLeg
 	}
-	return true
+}
+
+// WithLateUnheard marks all that an entry has of which the other leg may have been first, for an edge that can't ask.
+func WithLateUnheard(e *log.Entry, onChange sample.Kinds) *log.Entry {
+	return withMarks(e, e.Kinds, func(kind sample.KindID, r *Reading) bool {
+		switch _, lag, ok := lifeOf(e, r); {
+		case onChange.Has(kind) && ok && lag > CopiesFrom:
+			r.markAsCopy()
+		case !onChange.Has(kind) && r.Mode == Timed && e.Arrived-e.Span.To > CopiesFrom:
+			r.Mode = Last
+		default:
+			return false
+		}
+		return true
+	})
 }
 
 func (all *ShownLife) of(who witness, taker uint64) *shownBy {

@@ -81,3 +81,38 @@ func TestALaggingLegShowsNoLifeOfASwitchUnlessItIsFirst(t *testing.T) {
 		}
 	}
 }
+
+// Each leg's edge has restarted, so its own first run looks like the other's.
+func TestATwinsClockThatStepsBackIsHeardAfterItsEdgesHaveRestarted(t *testing.T) {
+	for _, restart := range []int{48, 70} {
+		var life series.ShownLife
+		for second := range 120 {
+			arrived := twinsBegan + sample.Time(second)*sample.Second
+			span, isHeard := sample.Span{From: arrived - 1, To: arrived}, false
+			sign := series.SignOfLife(lastvalue.Origin{Gateway: 7}, 0, span)
+			sign.SetBeat(arrived - sample.Time(50*min(1, second/60))*sample.Second)
+			for leg := range 2 {
+				e := &log.Entry{
+					ID: log.NewID(uint64(1+leg+2*min(1, second/restart)), 1), Form: log.Field, Arrived: arrived, Span: span, Kinds: sample.KindsOf(0),
+					Data: log.AppendSection(nil, 0, series.AppendReadings(nil, []series.Reading{sign})),
+				}
+				isHeard = life.Take(e, e.Kinds) == e || isHeard
+			}
+			if !isHeard {
+				t.Fatalf("with restarts at %d s and a step at 60 s, neither leg is heard at %d s", restart, second)
+			}
+		}
+	}
+}
+
+func TestAnEdgeThatIsAloneHearsATwinsSwitchOnlyIfThatIsOnTime(t *testing.T) {
+	for _, hasBeats := range []bool{false, true} {
+		entries := legOfASwitch(1, hasBeats, func(second int) int { return second + 25*min(1, second/10) })
+		for i := range entries {
+			entries[i] = *series.WithLateUnheard(&entries[i], sample.KindsOf(0))
+		}
+		if last := slices.Max(secondsHeard(entries)); last != 9 {
+			t.Errorf("with heartbeats %v, it is last heard at %d s", hasBeats, last)
+		}
+	}
+}
