@@ -19,6 +19,19 @@ func (r *run) heldUntil(key plan.Key, due sample.Time) sample.Time {
 	return until
 }
 
+// beforeHold returns some time or, if a hold was on then, the start of that. A run must read from before there
+// to know since when its silences have lasted. The logs may lack what is over an hour older.
+func (s *spec) beforeHold(at sample.Time) sample.Time {
+	if !s.testsSilence {
+		return at
+	}
+	held := s.holds.Load().From(s.raw, plan.Key{}, at)
+	if len(held) == 0 {
+		return at
+	}
+	return max(min(at, held[0].From), at-sample.Hour)
+}
+
 // fellDueInHold returns the rest of the hold in which a silence fell due, if a run has raised it here.
 func (t *task) fellDueInHold(f *finding) sample.Span {
 	if f.origin != raisedHere || f.Unproven || !t.isSilence(f) {

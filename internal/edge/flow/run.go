@@ -117,7 +117,7 @@ func newRun(s *spec, since, warmUp sample.Time, believed, clears []*finding) *ru
 	}
 	r.recovered = map[plan.Key]sample.Time{}
 	r.noteForgotten(believed)
-	r.start = max(s.dataFrom, since-warmUp)
+	r.start = max(s.dataFrom, s.beforeHold(since)-warmUp)
 	r.done, r.kept = r.start, -sample.Forever
 	r.give(believed, clears)
 

@@ -62,6 +62,16 @@ func (s *State) Holds() *Holds {
 
 // Until returns the end of the hold in which a time lies, or else that time. It goes by the groups that an alert's key may read.
 func (h *Holds) Until(groups []sample.Group, key plan.Key, at sample.Time) sample.Time {
+	for _, span := range h.From(groups, key, at) {
+		if span.Has(at) {
+			return span.To
+		}
+	}
+	return at
+}
+
+// From returns those holds that end at some time or later.
+func (h *Holds) From(groups []sample.Group, key plan.Key, at sample.Time) sample.Spans {
 	held, seen := endingFrom(h.ofAll, at), map[string]bool{}
 	for _, g := range groups {
 		for _, one := range h.senders[g.Turbine] {
@@ -70,12 +80,7 @@ func (h *Holds) Until(groups []sample.Group, key plan.Key, at sample.Time) sampl
 			}
 		}
 	}
-	for _, span := range held {
-		if span.Has(at) {
-			return span.To
-		}
-	}
-	return at
+	return held
 }
 
 // of returns a gateway's, from some time on.
