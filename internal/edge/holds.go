@@ -51,7 +51,7 @@ func (e *Edge) keysOfHold(who ingest.Held) (hold, sends state.Outage) {
 	if who.IsTwin {
 		leg = e.name
 	}
-	return state.HeldBack(who.Gateway, leg), state.Sends(who.Gateway, who.Turbine, who.Kinds)
+	return state.HeldBack(who.Gateway, who.Turbine, leg), state.Sends(who.Gateway, who.Turbine, who.Kinds)
 }
 
 // loggedThrough returns the time up to which the edge has passed on all that bears on a silence.

@@ -11,7 +11,7 @@ func TestASilenceWaitsOutItsHoldAndKeepsItsStartIfItsTaskMoves(t *testing.T) {
 	for _, moves := range []bool{false, true} {
 		story(t, "read nacelle temp | alert if silent for 10s", func(f *farm) {
 			held := sample.Spans{f.span(25, 90)}
-			f.Apply(state.Command{Outages: state.Outages{state.HeldBack("g", ""): held, state.Sends("g", 1, ""): held}})
+			f.Apply(state.Command{Outages: state.Outages{state.HeldBack("g", 1, ""): held, state.Sends("g", 1, ""): held}})
 			f.cutOff(1, 20, 200)
 			if f.runUntil(80); moves {
 				f.restart()

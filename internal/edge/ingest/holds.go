@@ -307,8 +307,10 @@ func (c *Caller) note(span sample.Span) {
 }
 
 // whom goes by what it has sent to this edge. Before its first message, it may be any gateway of the turbines that its credentials name.
-func (c *Caller) whom() []Held {
-	all := []Held{{Gateway: c.name, IsTwin: c.isTwin}}
+func (c *Caller) whom() (all []Held) {
+	if !c.hasSent {
+		all = append(all, Held{Gateway: c.name})
+	}
 	for turbine, kinds := range c.brought {
 		all = append(all, Held{Gateway: c.name, Turbine: turbine, Kinds: kinds, IsTwin: c.isTwin})
 	}

@@ -16,8 +16,11 @@ import (
 // The first two are followed by a gateway's name, and the last by an edge's.
 const heldBack, sends, starved = "held back: ", "sent by: ", "starved: "
 
-// HeldBack is the key for a gateway. One that sends everything to two edges has the edge as its leg, and counts only while two hold it back.
-func HeldBack(gateway, leg string) Outage { return Outage{Protocol: leg, Cause: heldBack + gateway} }
+// HeldBack is the key for a gateway's turbine, or with zero for all that it sends. One that sends everything to two edges
+// has the edge as its leg, and counts only while two hold it back.
+func HeldBack(gateway string, turbine int, leg string) Outage {
+	return Outage{Turbine: turbine, Protocol: leg, Cause: heldBack + gateway}
+}
 
 // Sends is the key that says whose silences its holds put off. No kinds mean all. Its spans only keep it from being forgotten.
 // An edge to which a gateway has just turned knows little of that, so the words of all edges add up.
@@ -30,9 +33,14 @@ func Starved(edge string) Outage { return Outage{Cause: starved + edge} }
 
 // Holds is all of those. It never changes.
 type Holds struct {
-	senders   map[int][]sender                   // By turbine.
-	byGateway map[string]map[string]sample.Spans // And by leg.
+	senders   map[int][]sender                    // By turbine.
+	byGateway map[heldOne]map[string]sample.Spans // And by leg.
 	ofAll     sample.Spans
+}
+
+type heldOne struct {
+	gateway string
+	turbine int
 }
 
 type sender struct {
@@ -42,13 +50,14 @@ type sender struct {
 
 // Holds returns those that the ledger has now.
 func (s *State) Holds() *Holds {
-	h, starving := &Holds{senders: map[int][]sender{}, byGateway: map[string]map[string]sample.Spans{}}, map[string]sample.Spans{}
+	h, starving := &Holds{senders: map[int][]sender{}, byGateway: map[heldOne]map[string]sample.Spans{}}, map[string]sample.Spans{}
 	for key, spans := range s.Outages {
 		if gateway, ok := strings.CutPrefix(key.Cause, heldBack); ok {
-			if h.byGateway[gateway] == nil {
-				h.byGateway[gateway] = map[string]sample.Spans{}
+			one := heldOne{gateway, key.Turbine}
+			if h.byGateway[one] == nil {
+				h.byGateway[one] = map[string]sample.Spans{}
 			}
-			h.byGateway[gateway][key.Protocol] = spans
+			h.byGateway[one][key.Protocol] = spans
 		} else if gateway, ok := strings.CutPrefix(key.Cause, sends); ok {
 			kinds, _ := hex.DecodeString(key.Protocol) // Sends has made it.
 			h.senders[key.Turbine] = append(h.senders[key.Turbine], sender{gateway, sample.Kinds(kinds)})
@@ -72,11 +81,12 @@ func (h *Holds) Until(groups []sample.Group, key plan.Key, at sample.Time) sampl
 
 // From returns those holds that end at some time or later.
 func (h *Holds) From(groups []sample.Group, key plan.Key, at sample.Time) sample.Spans {
-	held, seen := endingFrom(h.ofAll, at), map[string]bool{}
+	held, seen := endingFrom(h.ofAll, at), map[heldOne]bool{}
 	for _, g := range groups {
 		for _, one := range h.senders[g.Turbine] {
-			if key.MayRead(g) && (one.kinds == "" || one.kinds.Has(g.Kind)) && !seen[one.gateway] {
-				held, seen[one.gateway] = held.Union(h.of(one.gateway, at)), true
+			own := heldOne{one.gateway, g.Turbine}
+			if key.MayRead(g) && (one.kinds == "" || one.kinds.Has(g.Kind)) && !seen[own] {
+				held, seen[own] = held.Union(h.of(own, at)).Union(h.of(heldOne{gateway: one.gateway}, at)), true
 			}
 		}
 	}
@@ -84,7 +94,7 @@ func (h *Holds) From(groups []sample.Group, key plan.Key, at sample.Time) sample
 }
 
 // of returns a gateway's, from some time on.
-func (h *Holds) of(gateway string, at sample.Time) sample.Spans {
+func (h *Holds) of(gateway heldOne, at sample.Time) sample.Spans {
 	legs := map[string]sample.Spans{}
 	for leg, spans := range h.byGateway[gateway] {
 		if leg != "" {

@@ -15,12 +15,14 @@ func TestWhoseSilenceAHoldPutsOff(t *testing.T) {
 		keys   []state.Outage
 		isHeld bool
 	}{
-		{[]state.Outage{state.HeldBack("g", ""), state.Sends("g", 1, own)}, true},
-		{[]state.Outage{state.HeldBack("g", ""), state.Sends("g", 1, "")}, true},
-		{[]state.Outage{state.HeldBack("g", ""), state.Sends("h", 1, own)}, false},
-		{[]state.Outage{state.HeldBack("g", ""), state.Sends("g", 1, other), state.Sends("g", 2, own), {Turbine: 1, Cause: state.NotConnected}}, false},
-		{[]state.Outage{state.HeldBack("g", "a"), state.Sends("g", 1, own)}, false},
-		{[]state.Outage{state.HeldBack("g", "a"), state.HeldBack("g", "b"), state.Sends("g", 1, own)}, true},
+		{[]state.Outage{state.HeldBack("g", 1, ""), state.Sends("g", 1, own)}, true},
+		{[]state.Outage{state.HeldBack("g", 1, ""), state.Sends("g", 1, "")}, true},
+		{[]state.Outage{state.HeldBack("g", 1, ""), state.Sends("h", 1, own)}, false},
+		{[]state.Outage{state.HeldBack("g", 1, ""), state.Sends("g", 1, other), state.Sends("g", 2, own), {Turbine: 1, Cause: state.NotConnected}}, false},
+		{[]state.Outage{state.HeldBack("g", 1, "a"), state.Sends("g", 1, own)}, false},
+		{[]state.Outage{state.HeldBack("g", 1, "a"), state.HeldBack("g", 1, "b"), state.Sends("g", 1, own)}, true},
+		{[]state.Outage{state.HeldBack("g", 0, ""), state.Sends("g", 1, own)}, true},
+		{[]state.Outage{state.HeldBack("g", 2, ""), state.Sends("g", 1, own), state.Sends("g", 2, own)}, false},
 		{[]state.Outage{state.Starved("a")}, false},
 		{[]state.Outage{state.Starved("a"), state.Starved("b")}, true},
 	} {
