@@ -213,6 +213,7 @@ func TestAGatewayThatWaitsOutAFreezeWasHeldBackUnlessItHasLeft(t *testing.T) {
 			w, err := b.inputs.NewWrite(protocol, b.who)
 			must(b, err)
 			w.Caller = holds.Caller(b.who, "")
+			w.Caller.Bring(log.Entry{Turbine: 1, Kinds: sample.KindsOf(1)})
 			w.ReadOn(b.connected, hungUp)
 			must(b, w.Start(b.Context())())
 			var held sample.Spans
