@@ -34,12 +34,18 @@ Holds are stored among the readers' outages, under causes that 0.6.0 keeps and p
 So a gateway of 19 changes a second was held back for good. One that had brought no known sensor stood for the whole farm, and any other for whole lanes, which it may share.
 Now only a single long wait counts, and only for kinds of which some edge that held the gateway has had its samples. The finder's stories pass on real processes, and `TestWhenAGatewayIsHeldBack` has their cases.
 
+**Two more of its own,** from the same test.
+
+- One token may have a connection for each turbine. A wait at one edge held all of them, so a hold is now for the turbines that the gateway has sent that edge. Only their kinds add up over edges.
+- A task that moved during a hold took its own start for the silence's. A run now reads from before the hold: `TestASilenceWaitsOutItsHoldAndKeepsItsStartIfItsTaskMoves`.
+
 **Cost.** A true silence waits too, if its gateway is held back or all are. With all edges stopped for 1.7 s at a time, a dead gateway's came 29 s later than before. One that ends within the hold raises nothing.
 A gateway that falls further behind for good, while each answer takes over a second, has its dead sensors' silences put off for good.
 A silence can still be shown as provisional while its edge is frozen, or the farm has no quorum. It is then withdrawn.
 
 **Not covered,** by reading. An edge that restarts before there is a quorum forgets the holds that it had not listed. The ledger keeps a gateway's last 256.
-A backlog that falls behind through many waits of under a second is no hold, nor is a wait at the door by a gateway that no holding edge knows. A slow sensor can then still seem silent.
+A backlog that falls behind through many waits of under a second is no hold, nor is a wait at the door by a gateway that no holding edge knows. Nor is a bridge's turbine that it has not yet sent to the edge at which it waits. A sensor can then still seem silent.
+Connections that share a token and a host pass for one gateway. So one that waits can put off another's silence, if both have sent for one turbine, or to one edge.
 
 **Tests.** `TestAGatewayThatTheFarmHoldsBackIsNotSilent` and the two stories beside it, `TestWhenAGatewayIsHeldBack`, `TestWhoseSilenceAHoldPutsOff` and `TestAGatewayThatWaitsOutAFreezeWasHeldBackUnlessItHasLeft`.
 The simulation's pause only holds a machine's network, so the freeze was played on real processes: confirmed before, and withdrawn now.

@@ -20,5 +20,9 @@ A first copy of the last 30 s is now [given a second disk](../answering-without-
 **A second fix,** for a new primary that was not the standby, as when an edge that has returned gets its lane back. The edge that takes a late copy from before then reads all the logs for its first copies, and marks it in the same way (`edge/oldcopies.go`). `TestATwinsCopiesHideNoSilenceAfterAHandBack` failed before.
 That costs a round trip for each such entry, which is awaited as long as its write is. If both edges that have the first copy are out of reach, the later one still shows life. A failover to the standby, and a backlog from a blackout, need none.
 
+**A third fix,** for one edge that is cut off with a leg, which an independent test found. As its own primary it logged late copies as heard, and true silences were withdrawn when it returned.
+An edge that is alone now hears nothing of a twin's that is over 1 s late and awaits an answer. It can give none, so all that is sent again. The finder's story passes on real processes, and `TestAnEdgeThatIsAloneHearsATwinsSwitchOnlyIfThatIsOnTime` is for the marks.
+A twin whose clock is over 1 s slow then seems silent to that edge. Copies at QoS 0, or at two edges that are cut off together, are still heard.
+
 **What is left** shows in `TestKnownATwinsCopiesHideNoSilenceWhileTheFirstAreOutOfReach`, an expected failure. Until those edges return, a late copy and a late first sample are the same input.
 To hear neither would invent a silence where the other leg had stopped. After their return the logs can tell, but an entry never changes, so the copies would have to be logged again and voided, as a wrong clock's are. That was not built.

@@ -15,6 +15,9 @@ A heartbeat's sign may be dated by its arrival, so a twin's now carries its sour
 | One time for both legs, up to which life has been shown | After a clock's step back, both legs would pass for copies |
 | Hear none of a twin's late signs | A twin whose legs both lag would be silent |
 
+**It broke another case,** which an independent test found. After its edge's restart, a leg's own past looked like the other leg's. When the clock then stepped back, both legs passed for copies, and the switches were silent.
+A leg is now no copy until it has got beyond its own latest time, and one that goes back forgets what it had shown after that: `TestATwinsClockThatStepsBackIsHeardAfterItsEdgesHaveRestarted`. A restart both before and after the step is not covered.
+
 **Cost.** A lagging leg's own resend is still heard, as a lone gateway's is. A copy that is under 1 s late can date a silence that much later. Release 0.6.0 passes over the marks on signs and changes.
 
 **Tests.** `TestALaggingLegShowsNoLifeOfASwitchUnlessItIsFirst`. The finder's story passes on real processes, with all three turbines at 27 s. The paths for a lane's move have no test of their own.
