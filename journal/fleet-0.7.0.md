@@ -32,3 +32,8 @@ Ten of those say that a record doesn't name windsnap as the source of a stream's
 | The collector | 11% |
 
 After 185 s, fetches of the past took 23%, half of it to load segments again.
+
+## One farm in `fleet-faults`
+
+At full size on 16 cores of the shared machine, of which the host withheld 34%, 2afc650c played seed 81002 with `--as-site`. All 18,593 records ended complete, and 137 M samples were right. But 72 alerts were late, by up to 9 s among those printed, and one first revision called 0.3 s `source_silent`.
+That is not clean, so the 14 farms were not borrowed. **The question that it leaves** is whether that lateness is the host's, which one farm on separate machines can answer.
