@@ -12,6 +12,7 @@ import (
 	"github.com/windsnap/windsnap/internal/edge/series"
 	"github.com/windsnap/windsnap/internal/edge/state"
 	"github.com/windsnap/windsnap/internal/sample"
+	"github.com/windsnap/windsnap/internal/sample/column"
 	"github.com/windsnap/windsnap/internal/snapshot/records"
 )
 
@@ -261,10 +262,10 @@ func byStart(a, b series.Hole) int { return cmp.Compare(a.Span.From, b.Span.From
 // The logs know only the span of the entries that they lack.
 func withItsPauses(loss sample.Span, stretch *series.Stretch, shape series.Shape) sample.Span {
 	const mostSpacings = 3
-	if shape.OnChange {
-		return loss
-	}
 	whole, margin := loss, mostSpacings*shape.Period
+	if shape.OnChange {
+		margin = column.RestateEvery
+	}
 	add := func(pause sample.Span) {
 		if pause.From <= loss.To && loss.To < pause.To && pause.To-margin <= loss.To {
 			whole.To = max(whole.To, pause.To)
