@@ -6,6 +6,7 @@ With "No wrong answer", what is left concerns only tests, cost or reach. Open on
 
 | Bug | What goes wrong | State |
 |---|---|---|
+| [twin-dated](twin-dated.md) | a twin's backlog is dated in full, though no clock is wrong | Open |
 | [slow-hq-failover](slow-hq-failover.md) | pictures took 8 s when one of headquarters' machines failed | Open |
 | [old-port-drain](old-port-drain.md) | a trial that closes a port may pass on what came through it | Mended |
 | [seed-72011202](seed-72011202.md) | switches that a gateway loses with its name are put down to the source or the farm | The check was wrong |
@@ -49,7 +50,7 @@ With "No wrong answer", what is left concerns only tests, cost or reach. Open on
 | [wallclock-3](wallclock-3.md) | an edge whose clock is ahead makes its field gateways silent | Mended in part |
 | [seed-92001189](seed-92001189.md) | an alert is late after starved edges lose their quorum | Open |
 | [seed-92000952](seed-92000952.md) | a step back of whole flushes, in a shuffled backlog, is dated one flush late | Open |
-| [seed-63100032](seed-63100032.md) | an alert is late if a clock steps back as an edge restarts | Open |
+| [seed-63100032](seed-63100032.md) | an alert is late if a clock steps back as an edge restarts | Mended in part |
 | [seed-91001610](seed-91001610.md) | alerts resume just late after a blackout in which two edges have failed | Mended |
 | [rare-words](rare-words.md) | a search for a rare word passes over every note | Open |
 | [stale-without](stale-without.md) | a confirmed alert names input as missing that the farm has | Mended |
@@ -96,7 +97,7 @@ With "No wrong answer", what is left concerns only tests, cost or reach. Open on
 | [marks-held](marks-held.md) | a gateway's held value ignores an import that names its mark | Mended |
 | [quality-order](quality-order.md) | a failure and its return change places in a backlog that is out of order | Mended |
 | [seed-78000289](seed-78000289.md) | a Sparkplug node's alert is a few seconds late after its gateways were starved | Open |
-| [seed-87000011](seed-87000011.md) | an alert is late after a field clock steps back | Mended in part |
+| [seed-87000011](seed-87000011.md) | an alert is late after a field clock steps back | Mended |
 | [twin-cost](twin-cost.md) | gateways that send everything to two edges overload the farm | Mended |
 | [verge-1](verge-1.md) | on a farm that reads OPC UA, one edge's restart starts a collapse that doesn't mend | Mended |
 | [verge-4](verge-4.md) | the edge that carried a farm alone is left out when the others return | Mended |

@@ -14,3 +14,6 @@ Listing the whole past as late at the import was not built: it would ship a day'
 ## Five samples just after an import
 
 The same load once lacked 0.6 s of a periodic sensor under its new id, with one edge joining and another killed 1.5 s later. That was not traced. The same seed was played again, and did not show it.
+
+The simulation then played that shape 18 times: four edges, one returning within a second of an import that gives three kinds new ids, and another killed 1 to 2 s later. Every record had every sample.
+That is no proof, and it was not played again on real processes.

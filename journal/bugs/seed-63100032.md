@@ -10,4 +10,6 @@ An anomaly in its next message is shown at once, provisional and 10 s too early.
 Seed 92000517 is alike, with an edge that is cut off from another 2.3 s after the step. There the wait does not begin again: the lane's next primary gives its watch the earlier messages too.
 But the cut delays the deciding message until 28.5 s. The watch has the step at 29.0 s, and the alert moves only at 30.6 s, which is 0.1 s late. That last wait was not traced.
 
-**Open.** The seed is its test.
+**Mended in part.** In order 2 the watch called for a look at 28.14 s, and that began at the next half second. It now begins at once.
+
+**Open.** The seed still fails in 2 orders of 6, which were not traced. Order 1 is its test.

@@ -4,4 +4,4 @@
 
 **How it shows.** The edges are starved of their gateways for a minute, and a gateway is late too. Alerts come 1.6 to 3.3 s after they are due. Every answer is right.
 
-**Open.** It was not traced.
+**Open.** It was not traced. At ae1ca7da it passed in orders 1 to 6, so its expected failure may not show.

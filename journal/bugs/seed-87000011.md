@@ -17,8 +17,8 @@ Both runs fitted that piece, and the wrong one was nearer in the log. So the ste
 Seed 92000841 is the same after a blackout: the step comes 13.6 s after the gateway's first message.
 
 **Its fix.** A run that has been on time for 2 s counts as live if a step has cut it short (`isCutShort`). The only other chain to come must begin as it ends, go back, and have just the lag that this explains. A fast clock's backlog goes on instead, or comes in more pieces.
-Of 60,000 drawn gateways, none has more misdated samples than before this and [drawn-815](drawn-815.md)'s fixes.
 
-**Open.** Seed 92000841's alerts still come 5.6 s after they are due. That was not traced, and is the expected failure.
+At first that held only for a source with no settled past, so seed 92000841 stayed late. It now passes in seven orders of seven.
+With that, four of the 60,000 have fewer misdated samples. One whose clock steps twice in 10 s has more: its last run passes for a slow clock's, and is `unverified`.
 
-**Tests.** `TestAStepBackOfWholeFlushesKeepsItsAnswer` failed without the first fix. `TestAStepBackInASourcesThirdFlushHasAnAnswer` was an expected failure.
+**Tests.** `TestAStepBackOfWholeFlushesKeepsItsAnswer` failed without the first fix. `TestAStepBackInASourcesThirdFlushHasAnAnswer` was an expected failure, and `TestAStepBackInTheThirdFlushAfterAPauseHasAnAnswer` failed before.
