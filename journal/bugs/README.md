@@ -35,8 +35,8 @@ With "No wrong answer", what is left concerns only tests, cost or reach. Open on
 | [outside-12](outside-12.md) | at a broker that allows a user one connection, each event took the states offline | Mended in part |
 | [outside-6](outside-6.md) | one turbine with many alerts took all the states offline | Mended in part |
 | [plug-21](plug-21.md) | with fixed aliases, a bridge's move gives samples to the wrong sensor | Mended in part |
-| [plug-23](plug-23.md) | with no rebirth, one edge's restart leaves steady switches unknown for good | Mended, but for two worlds |
-| [plug-27](plug-27.md) | a change in the same write as a step back leaves the old value with no mark | Mended |
+| [plug-23](plug-23.md) | with no rebirth, one edge's restart leaves steady switches unknown for good | Mended in part |
+| [plug-27](plug-27.md) | a change in the same write as a step back leaves the old value with no mark | Mended in part |
 | [plug-29](plug-29.md) | a Sparkplug clock that is put right just after the first birth loses data | Mended in part |
 | [plug-32](plug-32.md) | a failure in a backlog shrinks to an instant, with no mark | Mended |
 | [sec-2](sec-2.md) | an admin whom a disk image revived could keep their access | Mended in part |
@@ -77,7 +77,7 @@ With "No wrong answer", what is left concerns only tests, cost or reach. Open on
 | [history-before-birth](history-before-birth.md) | a Sparkplug birth is held against a value that history has replaced | Mended |
 | [empty-end](empty-end.md) | an edge crashes as it stands in for an end with no sample | Mended |
 | [stale-tally](stale-tally.md) | health counts a message as parked that has been read | Mended |
-| [rounded-overtaken](rounded-overtaken.md) | the rest of a rounded second leaves no hole if the next overtakes it | Mended |
+| [rounded-overtaken](rounded-overtaken.md) | the rest of a rounded second leaves no hole if the next overtakes it | Mended in part |
 | [rounded-twice](rounded-twice.md) | a twin's rounded samples count twice after a step back | Mended |
 | [seed-91000186](seed-91000186.md) | a birth's sample counts twice after a step back | Mended |
 | [slow-return](slow-return.md) | after a short blackout, an alert is raised only when slow disks recover | Mended |

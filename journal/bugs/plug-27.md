@@ -28,4 +28,4 @@ It showed a worse case: a change that came after the step and before the next he
 
 **Its cost.** One write waits for up to two looks in the logs, of 0.5 s in all, each time that such a gateway's heartbeats settle at a lag of over 2 s.
 
-**Left.** Across a move, a step of 2 to 5 s is not told from late heartbeats that counted at their arrival, nor is a twin's from a leg that lags. Those changes stay `order_unknown`.
+**Left.** Across a move, a step of 2 to 5 s is not told from late heartbeats that counted at their arrival, nor is a twin's from a leg that lags. Those changes stay `order_unknown`, and can miss their alerts: `TestKnownAChangeFollowsASmallStepBackThatAnotherEdgeHears`.

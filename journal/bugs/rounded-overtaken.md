@@ -17,6 +17,6 @@ A steady value is kept once, so the count adds its leg's repeats.
 
 **Cost.** A gateway that truly loses two samples of a second now has alerts wait 0.5 s, and stay provisional for a minute, as with milliseconds.
 
-**Left.** One sample too few is what jitter gives. A twin's primary logs a steady value only once, so a twin's second that begins with the last one's value, or has only one, is not counted.
+**Left.** One sample too few is what jitter gives. A twin's primary logs a steady value only once, so a twin's second that begins with the last one's value, or has only one, is not counted: `TestKnownTheOvertakenRestOfATwinsSteadySecondLiesInAHole`.
 
 **Tests.** `TestARoundedSecondThatLacksSamplesEndsInAHole`, and `TestAnAlertNamesTheOvertakenRestOfARoundedSecond`, which was an expected failure.
