@@ -43,7 +43,7 @@ With "No wrong answer", what is left concerns only tests, cost or reach. Open on
 | [sec-4](sec-4.md) | mail with no password went to any server, with any certificate or none | Mended in part |
 | [stage-1](stage-1.md) | work on the past costs many times what it should | Mended in part |
 | [stalled-build](stalled-build.md) | an upgraded edge that judged nothing kept its turbines for five minutes | Mended |
-| [verge-3](verge-3.md) | a farm that polls Modbus at 100 Hz stays overloaded once it has missed polls | Open |
+| [verge-3](verge-3.md) | a farm that polls Modbus at 100 Hz stays overloaded once it has missed polls | Mended in part |
 | [wallclock-1](wallclock-1.md) | once the edges' clocks are put right, the Go client's turbines raise nothing | Mended in part |
 | [wallclock-2](wallclock-2.md) | an edge's clock is set back, and its gateways' alerts are withdrawn | Mended in part |
 | [wallclock-6](wallclock-6.md) | one edge's fast clock makes its twin gateways silent | Mended |
@@ -119,7 +119,7 @@ With "No wrong answer", what is left concerns only tests, cost or reach. Open on
 | [seed-71310986](seed-71310986.md) | a move revises a complete record only to mark its times | Open |
 | [seed-71310343](seed-71310343.md) | with no quorum, an edge with an old disk works alone | Open |
 | [seed-71310176](seed-71310176.md) | an hour's step back inside a backlog takes 10 s to date | Mended |
-| [lever-poll](lever-poll.md) | a returning edge's Modbus answers replace some that were saved | Open |
+| [lever-poll](lever-poll.md) | a returning edge's Modbus answers replace some that were saved | Mended in part |
 | [seed-71321201](seed-71321201.md) | a switch is unsure as `farm_restarted`, though one edge kept running | Open |
 | [K11](K11.md) | re-dating a fast clock's backlog withdraws confirmed alerts | Mended |
 | [frozen-taker](frozen-taker.md) | a field gateway's alerts wait until it leaves a frozen edge | Open |
@@ -1173,3 +1173,9 @@ With "No wrong answer", what is left concerns only tests, cost or reach. Open on
 | [outside-4](outside-4.md) | one slow OPC UA node delays the whole turbine, and raises a false silence | Mended |
 | [depot-1](depot-1.md) | `retire` lets go of an edge that read turbines while the others were off | Mended |
 | [bypassed-vouch](bypassed-vouch.md) | a new primary restates an old value, though a change went round it | Mended |
+| [parts-as-signs](parts-as-signs.md) | an OPC UA backlog that comes in parts restates switches' old values | Mended in part |
+| [lone-marks](lone-marks.md) | what a cut-off edge misses is a gap in values that the others read | Mended in part |
+| [lone-orphan](lone-orphan.md) | switches are unknown until the next view if an edge dies that the farm had dropped | Mended |
+| [fast-polls](fast-polls.md) | an edge whose clock steps dates Modbus polls by it, and raises a false alert | Mended |
+| [seed-927437009](seed-927437009.md) | a record keeps a steady value's sample that a late change has taken back | Open |
+| [kept-pause](kept-pause.md) | two answers of "busy" slow a Modbus device until it connects again | Mended |
