@@ -49,9 +49,9 @@ Those found twelve bugs that the fixes had made. Two fixes were undone for that,
 - Seeds 978000027 and 87750009 fail, and are not traced.
 - A lone edge with 36 turbines levelled off at 3.1 GiB, and had not caught up 150 s after its fellows' return.
 - On Modbus, under starvation and partitions, a second revision lost a switch's and a code's sample. It may be [lever-poll](bugs/lever-poll.md).
-- With one edge's clock ahead, two Modbus polls were not as sent, beside a gap that was not listed.
+- With one edge's clock ahead, two Modbus polls were not as sent, beside a gap that was not listed: [fast-polls](bugs/fast-polls.md).
 - After a step back of 8 s, a steady code was marked as sent, at the wrong time. It was so before the fixes too. Nine stories of such a code, on three protocols and with flushes of 0.2 to 5 s, did not show it.
 - A note that starts with a digit, typed outside its box, still saves a verdict on an alert that has none. While the keys are off, Space presses no button.
 - SCADA files with a line such as "Page 1 of 2", or a footer of words, are refused since the fixes to imports.
 - By reading, an edge that goes back to 0.6.0 during a port's trial passes it unchecked.
-- A Modbus link never unlearns its pause, so two chance answers of "busy" could slow a healthy device until it connects again.
+- A Modbus link never unlearns its pause, so two chance answers of "busy" could slow a healthy device until it connects again: [kept-pause](bugs/kept-pause.md).

@@ -4,7 +4,8 @@
 
 **Cause.** A link never tried to do without the pause that it had learnt.
 
-**Fix.** It puts the pause aside every 20 s, and forgets it after 16 quick answers. A device that needs it refuses one request, which is sent again after the pause.
+**Fix.** It puts the pause aside after 20 s, until the device is next busy. One that needs it refuses one request, which is sent again after the pause.
+At first the pause was forgotten after 16 quick answers. An independent test of that found that it was then never learnt again.
 A pause that was learnt from a timeout is kept, since each try would cost 3 s of polls.
 
 **Test.** `TestADeviceThatWasBusyAtFirstIsNotSlowedForGood`.

@@ -7,9 +7,11 @@
 **Cause.** A part's periodic samples counted as signs of life. A takeover at a part also vouched for every value, and a connection's end was dated by its last part.
 
 **Fix.** Only a message that confirms the values gives signs of life, and a takeover vouches with the last part. A connection that ends is in doubt from its last whole message.
-Changes wait for the last part too, since one sensor's would show the rest of its kind to be unchanged. The server is not told of them until then.
+The changes of a kind with several sensors wait for the last part, or the session's end, since one's would show the rest to be unchanged. The server is not told of them until then.
 
-**Cost.** A reader that stays behind gives no switch a value until it has caught up, as in 0.6.0.
+**Two bugs of that fix,** which an independent test found. It held back all changes, and dropped them if the session ended. And with no signs of life, a switch was silent while the parts came. That time is now listed as [held back](held-silence.md).
+
+**Cost.** A reader that stays behind vouches for no switch until it has caught up, as in 0.6.0, and its silences wait.
 
 **What is left,** by reading. Half a million changes are written at once, so in a longer backlog a sensor can still be restated by the changes of another of its kind.
 

@@ -40,6 +40,6 @@ The finder's case now passes with 31% of the cores' time withheld, and with 90 t
 
 **Its cost.** On a busy edge, a standby waits longer for a connection that has stalled: by eight times the edge's own wait for a processor.
 
-**Silences.** Six were confirmed in a starved run, and not traced. A sensor can be silent by its arrivals while its samples wait in the server for a busy edge, so a writer now lists that time as [held back](held-silence.md): `TestWhatABusyWriterLeavesInItsServerIsHeldBack`.
+**Silences.** Six were confirmed in a starved run, and not traced. A sensor can be silent by its arrivals while its samples wait in the server for a busy edge, or for the rest of a backlog, so a writer now lists that time as [held back](held-silence.md): `TestWhatWaitsInAWritersServerIsHeldBack`.
 
 **What is left.** A report-on-change kind is read back to its last carry at each comparison. That doesn't grow with lateness, but a farm whose fast sensors all report on change gains less.
