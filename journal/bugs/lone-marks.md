@@ -17,4 +17,4 @@ A loss stands if the value before it is one that only this edge saw, since nobod
 **What is left.** The marks stand if the edge restarts before it is back, or an import comes between. So they do if the others have missed a poll of any sensor in that time, or at eight times since.
 A record may list them for a moment before they are taken back.
 
-**Tests.** `TestWhatOnlyAnEdgeThatIsCutOffMissesIsNoGap` and `TestAPulseThatOnlyAnEdgeThatIsCutOffSawDoesNotHoldThroughWhatItMisses`.
+**Tests.** `TestWhatOnlyAnEdgeThatIsCutOffMissesIsNoGap` and `TestAPulseThatOnlyAnEdgeThatIsCutOffSawDoesNotHoldThroughWhatItMisses`. `TestKnownWhatACutOffEdgeMissedBeforeItsRestartIsNoGap` is an expected failure.
