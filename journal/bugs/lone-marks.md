@@ -15,6 +15,7 @@ A loss stands if the value before it is one that only this edge saw, since nobod
 | Void all that it wrote alone | A pulse that only it saw would be lost, with its alert |
 
 **What is left.** The marks stand if the edge restarts before it is back, or an import comes between. So they do if the others have missed a poll of any sensor in that time, or at eight times since.
+An independent test of the fix still had such a gap, of up to 1 s, in one of twelve freezes of 1.5 s on a busy computer. It was not traced.
 A record may list them for a moment before they are taken back.
 
 **Tests.** `TestWhatOnlyAnEdgeThatIsCutOffMissesIsNoGap` and `TestAPulseThatOnlyAnEdgeThatIsCutOffSawDoesNotHoldThroughWhatItMisses`. `TestKnownWhatACutOffEdgeMissedBeforeItsRestartIsNoGap` is an expected failure.

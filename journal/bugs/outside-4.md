@@ -17,11 +17,12 @@ The nodes of a Read that has taken 2 s are asked for apart, in lots that shrink 
 That was not enough for the finder's server, which takes each connection's requests in turn. There the session moves to a new channel before it leaves the old one, so a server that refuses that loses nothing. The suspects are then asked for in a second session, which is closed when they have mended.
 
 **A second test of the fix** found that 0.5 s, as it was at first, was too soon. Where every Read took 1.5 s, values went stale while all nodes were searched, holds were missed, and one server was asked for 49 sessions. Up to 2 s, values stay fresh with all nodes in one Read. After two searches that find no slow node, there is none for five minutes.
+Second sessions also filled a server that allows four, so that a second failover lost 15 s. One is now kept only if two more can be made beside it.
 
 **Not chosen.** A second session for all Reads, from the start. It doubles the sessions that a server must allow, and could take the room of another edge's first.
 
 **Cost.** While a slow node is being found, the steady ones that were asked for with it get no samples: a few seconds, or on such a server up to 10 s for each round of that.
 
-**What is left** is the server's. One that does nothing else during a Read, or has no room for the second session, still holds up its notifications. One that takes requests in turn does so once for 2 s, and at each Read that takes less.
+**What is left** is the server's. One that does nothing else during a Read, or takes requests in turn and allows only four sessions, still holds up its notifications. One that takes requests in turn does so once for 2 s, and at each Read that takes less.
 
 **Tests.** `opcua/reads_test.go`, which replaces the expected failure. The finder's script gave six alerts of six within 0.4 s, with Reads of 3 and of 12 s.

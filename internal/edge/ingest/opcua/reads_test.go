@@ -190,12 +190,12 @@ func TestAServerThatIsSlowOverEveryNodeStillGivesThemAll(t *testing.T) {
 
 func TestAServerThatIsSlowOnlyOverManyNodesIsNotSearchedAgainAndAgain(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		s := &bridged{nodes: 16, takesEach: 200 * time.Millisecond, isSerial: true, mostSessions: 2, isSlow: func(uint32) bool { return false }}
+		s := &bridged{nodes: 16, takesEach: 200 * time.Millisecond, isSerial: true, mostSessions: 4, isSlow: func(uint32) bool { return false }}
 		s.connect(t)
 		time.Sleep(4 * time.Minute)
 		s.mu.Lock()
 		defer s.mu.Unlock()
-		if s.made > 3 {
+		if s.made > 1+2*(1+spareSessions) {
 			t.Errorf("it has made %d sessions", s.made)
 		}
 	})
@@ -238,7 +238,7 @@ func TestASlowNodeHoldsUpNoNotificationOfAServerThatTakesOneRequestAtATime(t *te
 		synctest.Test(t, func(t *testing.T) {
 			began := sample.Now()
 			mends := began + sample.Minute
-			s := &bridged{nodes: 100, takes: takes, isSerial: true, mostSessions: 2, isSlow: func(node uint32) bool { return node == 7 && sample.Now() < mends }}
+			s := &bridged{nodes: 100, takes: takes, isSerial: true, mostSessions: 4, isSlow: func(node uint32) bool { return node == 7 && sample.Now() < mends }}
 			line, d := s.connect(t)
 			time.Sleep(time.Minute)
 			s.check(t, line, d, began+45*sample.Second, 1500*sample.Millisecond, 7)
@@ -252,10 +252,14 @@ func TestASlowNodeHoldsUpNoNotificationOfAServerThatTakesOneRequestAtATime(t *te
 
 func TestSuchAServerWithNoRoomForASecondSessionStillGivesEveryNode(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		s := &bridged{nodes: 20, takes: 2500 * time.Millisecond, isSerial: true, mostSessions: 1, isSlow: func(node uint32) bool { return node == 7 }}
+		s := &bridged{nodes: 20, takes: 2500 * time.Millisecond, isSerial: true, mostSessions: 3, isSlow: func(node uint32) bool { return node == 7 }}
 		line, d := s.connect(t)
 		time.Sleep(time.Minute)
 		line.Look(func(g *directtest.Got) {
+			if s.mu.Lock(); s.sessions != 1 {
+				t.Errorf("it has %d sessions, and leaves too few for other edges", s.sessions)
+			}
+			s.mu.Unlock()
 			for _, sensor := range d.Sensors {
 				if n := len(g.Readings[sensor.Name]); n < 12 || g.Err != nil {
 					t.Errorf("%s has %d samples (%v)", sensor.Name, n, g.Err)

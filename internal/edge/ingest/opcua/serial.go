@@ -12,8 +12,12 @@ import (
 // Some servers take each connection's requests one at a time, so a Publish waits behind a slow Read. The session then moves to a new channel,
 // before it leaves the old one. From then on suspects are asked for in a second session, which is open only while there are any.
 
-// A server that has refused a move or a second session is not asked again for refusalLasts.
-const refusalLasts = time.Minute
+const (
+	// A server that has refused a move or a second session is not asked again for refusalLasts.
+	refusalLasts = 5 * time.Minute
+	// spareSessions are left for the edges that take over, since a dead one's last for keptFor.
+	spareSessions = 2
+)
 
 // serial is a subscription's dealings with such a server.
 type serial struct {
@@ -84,12 +88,21 @@ func (sub *subscription) move(ctx context.Context, waiting *aside) (hasMoved boo
 	return true
 }
 
+// open first makes sure that the server has room for spareSessions more.
 func (second *secondSession) open(ctx context.Context, first *session) (*session, error) {
-	if second.session == nil {
+	if second.session != nil {
+		return second.session, nil
+	}
+	for i := range spareSessions + 1 {
 		s := *first
-		s.channel, s.token, second.session = nil, nil, &s
-		if s.connect(ctx) != nil {
-			second.close(ctx)
+		s.channel, s.token = nil, nil
+		err := s.connect(ctx)
+		if err == nil && i == spareSessions {
+			second.session = &s
+			break
+		}
+		defer s.close(ctx)
+		if err != nil {
 			return nil, errNoSecond
 		}
 	}
