@@ -37,7 +37,8 @@ type suspicion struct {
 // hunt is a subscription's search for slow nodes.
 type hunt struct {
 	isOn, hasFound bool
-	failedAt       time.Time
+	// The present search began at some time, and the last that found nothing ended at another.
+	began, failedAt time.Time
 	// No Read is overdue before searchAfter.
 	searchAfter time.Time
 }
@@ -45,7 +46,7 @@ type hunt struct {
 // endHunt is for when there are no suspects.
 func (sub *subscription) endHunt(ctx context.Context) {
 	if sub.isOn && !sub.hasFound {
-		if time.Since(sub.failedAt) < searchesApart {
+		if sub.began.Sub(sub.failedAt) < searchesApart {
 			sub.searchAfter = time.Now().Add(searchRest)
 		}
 		sub.failedAt = time.Now()
@@ -204,7 +205,10 @@ func (sub *subscription) takeReads(ctx context.Context) {
 
 // suspect takes a Read that has become overdue. It is still awaited.
 func (sub *subscription) suspect(r *read) {
-	if r.isOverdue, sub.isOn = true, true; r.sort == ofSuspects {
+	if !sub.isOn {
+		sub.isOn, sub.began = true, time.Now()
+	}
+	if r.isOverdue = true; r.sort == ofSuspects {
 		return
 	}
 	lot := (len(r.asked) + lotsEach - 1) / lotsEach

@@ -115,7 +115,8 @@ func (s *bridged) check(t *testing.T, line *directtest.Line, d *direct.Device, s
 	line.Look(func(g *directtest.Got) {
 		for i, sensor := range d.Sensors {
 			last := since
-			for _, r := range append(slices.Clip(g.Readings[sensor.Name]), direct.Reading{Time: sample.Now()}) {
+			delivered := direct.Reading{Time: sample.Now() - usualPace - sample.Time(asideAfter)} // A later sample may be waiting for its message.
+			for _, r := range append(slices.Clip(g.Readings[sensor.Name]), delivered) {
 				if r.Time-last > longest && !slices.Contains(except, i+1) {
 					t.Errorf("%s has no sample for %v", sensor.Name, time.Duration(r.Time-last))
 				}
