@@ -1179,9 +1179,3 @@ With "No wrong answer", what is left concerns only tests, cost or reach. Open on
 | [fast-polls](fast-polls.md) | an edge whose clock steps dates Modbus polls by it, and raises a false alert | Mended |
 | [seed-927437009](seed-927437009.md) | a record keeps a steady value's sample that a late change has taken back | Open |
 | [kept-pause](kept-pause.md) | two answers of "busy" slow a Modbus device until it connects again | Mended |
-| [parts-as-signs](parts-as-signs.md) | an OPC UA backlog that comes in parts restates switches' old values | Mended in part |
-| [lone-marks](lone-marks.md) | what a cut-off edge misses is a gap in values that the others read | Mended in part |
-| [lone-orphan](lone-orphan.md) | switches are unknown until the next view if an edge dies that the farm had dropped | Mended |
-| [fast-polls](fast-polls.md) | an edge whose clock steps dates Modbus polls by it, and raises a false alert | Mended |
-| [seed-927437009](seed-927437009.md) | a record keeps a steady value's sample that a late change has taken back | Open |
-| [kept-pause](kept-pause.md) | two answers of "busy" slow a Modbus device until it connects again | Mended |
