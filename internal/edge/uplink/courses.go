@@ -59,6 +59,8 @@ func lastCourse(farm *state.State) (last *records.CourseReceipt) {
 func (s *session) sendCoursesOf(ctx context.Context, ids []records.AlertID) error {
 	var courses []records.Course
 	var sent []state.SentCourse
+	before := <-s.losses
+	s.losses <- before
 	s.Farm.Read(func(farm *state.State) {
 		for _, id := range ids {
 			if farm.Following[id].Unsent && !farm.Unsent[id] {
@@ -79,8 +81,26 @@ func (s *session) sendCoursesOf(ctx context.Context, ids []records.AlertID) erro
 	case <-ctx.Done():
 		return ctx.Err()
 	case <-saved:
-		return s.commit(ctx, state.Command{Follow: &state.Follow{Sent: sent}})
 	}
+	losses := <-s.losses
+	defer func() { s.losses <- losses }()
+	if losses != before { // They go again.
+		return nil
+	}
+	return s.commit(ctx, state.Command{Follow: &state.Follow{Sent: sent}})
+}
+
+// commitLoss commits that headquarters lacks something, so that no earlier acknowledgement of a course takes that back.
+func (s *session) commitLoss(ctx context.Context, loss state.Command) error {
+	losses := <-s.losses
+	defer func() { s.losses <- losses + 1 }()
+	return s.commit(ctx, loss)
+}
+
+func noLosses() chan int {
+	losses := make(chan int, 1)
+	losses <- 0
+	return losses
 }
 
 // resendCourses has the ledger note which courses headquarters may have lost, given the Rev that it has of some alerts.
@@ -96,7 +116,7 @@ func (s *session) resendCourses(ctx context.Context, ids []records.AlertID, revs
 	if lost == nil {
 		return nil
 	}
-	return s.commit(ctx, state.Command{Follow: &state.Follow{Lost: lost}})
+	return s.commitLoss(ctx, state.Command{Follow: &state.Follow{Lost: lost}})
 }
 
 // learnBudget takes the latest word on that. The caller holds s.mu.

@@ -17,7 +17,7 @@ const receiptsAStep = 500
 // recount commits what headquarters has lost so far, and returns the next receipts, with the Rev of their courses.
 // The oldest come first, as the logs drop those first.
 func (s *session) recount(ctx context.Context, step *records.Recount) (receipts []records.Receipt, courses map[records.AlertID]sample.Time, err error) {
-	if err := s.commit(ctx, state.Command{Unsaved: step.Lost}); err != nil {
+	if err := s.commitLoss(ctx, state.Command{Unsaved: step.Lost}); err != nil {
 		return nil, nil, err
 	}
 	now := sample.Now()

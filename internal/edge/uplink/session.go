@@ -50,6 +50,9 @@ type session struct {
 	trends      chan []byte // Nil until headquarters has spoken of them.
 	// shownAccounts has, by the digest of each Up.Accounts, a channel that its acknowledgement closes.
 	shownAccounts sync.Map
+	// losses counts the times that headquarters has told of some. A course that crossed with one may have found no alert there.
+	// It holds that one number, which is taken out while a loss, or that a course was sent, is committed.
+	losses chan int
 
 	// Alerts need only these, so none waits for the scheduler.
 	newCuts, isWelcomed atomic.Bool
@@ -94,6 +97,7 @@ func (u *Uplink) cuts() (cuts []*cut.Cut, groups func(*plan.Part) []sample.Group
 
 func (u *Uplink) newSession(conn satlink.Conn, work *errgroup.Group) *session {
 	return &session{
+		losses: noLosses(),
 		Uplink: u, conn: conn, work: work, pump: make(chan struct{}, 1), learn: make(chan struct{}, 1),
 		notes: make(chan struct{}, 1), noted: map[records.AlertID]records.Alert{}, isDetour: u.hasJustScouted(), rounds: map[roundKey]*round{},
 		words:   map[records.AlertID]word{},
