@@ -101,3 +101,21 @@ An independent reader wrote none of these changes. It ran three simulated storie
 - A late primary may stay primary, and lose a diverted offer with its connection. The gateway's next sign of life could then reach it before the standby's copy of a change.
 
 After that reading, the linked snapshots' limit was clipped too, and the frozen leader's story of twins has its switch again. It had been taken out after that story took 2.2 s in three runs of four.
+
+## Changes after those readings
+
+Their author wrote this part, and nobody else has read them.
+
+| Test or check | Change |
+|---|---|
+| Checks 4 and 9 | `TestSmallFarmsAreOnTime` plays six small scenarios in turn, and fails on any lateness, a `not_dated` of the farm's own making included. It needs idle cores, so it is a step of a release, and CI skips it. It doesn't play `stages`. Only its `slow-edge` has been run, once, on two cores of a busy computer, and passed. |
+| Check 2 | Unchanged: [starved-step](bugs/starved-step.md) has had no fix from this change |
+| Check 13 | **Still not done.** A release now calls for the comparison, but `answers.txt` is as old as it was |
+| Pictures after the download | A revision that comes during the check is judged too, by a second download. A planted fault fails without that. Under `--until-lone`, most pictures with no record are still not fetched |
+| `checkUnread` | A joined span must have had no value at both ends |
+| The recorded exam, and the steady sensor's story | Unchanged |
+| `auditRefits` | It wanted one snapshot by hand in all. It now wants one that a person asked for, and audits windsnap's own too |
+| `wentBackFrom` | **Looser.** After stamps have gone back, a doubt may run on through a message that was sent before their flush was answered, if it was read over 2 s late. It went by the sending alone, and so faulted seed 63000001, whose edges are starved. The time is the network's, and a new test bounds it |
+| `moments` | The simulation's gateway [left out samples](bugs/seed-87750009.md) that it noted as sent |
+| `TestWhateverGoesWrongTheAlertsEndAsInACalmRun` | Stricter: it checks `without`, and has three more stories |
+| `fitfulLink` | The stand-in also says which packets were answered. Its expected failure is a row of the plain test |

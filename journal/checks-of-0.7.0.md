@@ -35,6 +35,30 @@ Those found twelve bugs that the fixes had made. Two fixes were undone for that,
 - A webhook that 0.6.0 stored, and that begins to page, may page an active alert twice.
 - [seed-87000011](bugs/seed-87000011.md) is late in more orders than before.
 
+## A sweep after the work on speed
+
+About 880 seeds that nobody had played were spread evenly over 37 parts of the ranges. Twelve failed.
+
+| Seeds | What | Now |
+|---|---|---|
+| [77937006](bugs/seed-77937006.md) | A switch lost with its new id, and so a missed alert | Mended |
+| 87837000, 87637102 | A Sparkplug twin's rounded sample twice, after an edge's fault | [Mended](bugs/rounded-twice.md), and the second then meets a limit |
+| [927437009](bugs/seed-927437009.md) | A wrong value of an OPC UA node that lags | Open |
+| [911437008, 911437009](bugs/seed-911437009.md), [978437007, 978437100](bugs/seed-978437100.md), [24437014](bugs/seed-24437014.md) | Wrong reasons | Open |
+| [243707, 206310](bugs/seed-243707.md) | Late only | Open |
+| 77937015 | The story took a snapshot that windsnap adds for a late source for a second request | The test is mended |
+
+Seed 1000024's alerts are `unverified` in three orders of six, and in none of four on a later build. Its edges are starved, so the order decides whether a sample is read over 2 s late. The checks allow the mark only then.
+
+These leads of 0.6.0 were followed too:
+
+| Lead | Result |
+|---|---|
+| Six silences were "missed", by a gap in the check | The check was right. It is [sign-late](bugs/sign-late.md), and shows with a prompt gateway on line protocol or MQTT too |
+| A returned sensor's alert on trends was not raised again | It is, with the next period: `TestDriftRingsAgainForASensorThatWasRetiredAndIsBack` |
+| `without` names retired time, or a hole long before an onset | Nothing was changed. The farm does lack the first, and an episode could have begun in the second, as the promises say |
+| 45 first records were `not_dated`, and 18 complete ones were revised with the same samples | Not followed: those runs were not kept |
+
 ## Not done
 
 - The quick tier was not run 30 times, nor the stories 10 times or in other orders than CI's. [Four of the thirteen eased checks](changed-checks-of-0.7.0.md) are not yet as strict as asked. Of that reader's looser tests, small resends are played again.
@@ -46,7 +70,6 @@ Those found twelve bugs that the fixes had made. Two fixes were undone for that,
 
 ## Leads
 
-- Seeds 978000027 and 87750009 fail, and are not traced.
 - A lone edge with 36 turbines levelled off at 3.1 GiB, and had not caught up 150 s after its fellows' return.
 - On Modbus, under starvation and partitions, a second revision lost a switch's and a code's sample. It may be [lever-poll](bugs/lever-poll.md).
 - With one edge's clock ahead, two Modbus polls were not as sent, beside a gap that was not listed: [fast-polls](bugs/fast-polls.md).

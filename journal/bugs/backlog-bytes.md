@@ -15,3 +15,5 @@
 
 **Left.** The real runs' 14% did not show again in two checked runs, one before the fix and one after. So nothing proves that these were its causes. In the second, the check's limit was 34 GB for 14 MB sent, and could not have failed.
 What a snapshot by hand has on its way still crosses twice, before its acknowledgement. Both scenarios stay out of CI.
+
+One more checked run of small `long-backlog`, seed 5, broke no promise. To end the rest, the link would have to take back a message that waits. To promote it instead could put 10 s of the link before an alert's picture.

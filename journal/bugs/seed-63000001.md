@@ -14,3 +14,6 @@ Counting every resend would need no logs, but would pass the untrue record of [s
 **What failed.** Stories with only a lost message, or a blackout, gave no `not_dated`. It took an open doubt, and a message that came over a second behind the birth.
 
 **Tests.** `TestALostMessageThatFollowsABirthHasGoneBack`, `TestChecksTakeAResendForGoingBackOnlyIfItCameFirstBehindABirth`. The seed is unchanged.
+
+**Later,** the seed failed in the same words, in CI's order, and that run was traced. A backlog's old samples were answered at 39.9 s. The next message was sent on time, and a starved edge read it 2.3 s late.
+The farm can't tell that from the same clock's running on, so `not_dated` was true. The check went by the sending, and now takes that reading's time from the network: `TestChecksLetADoubtRunOnOnlyThroughWhatCameLateStraightAfter`.

@@ -10,3 +10,5 @@
 
 One void for each run was worked out too, and not built. A read between the two runs would then find the old entry, which spans the hour, and no void of it.
 A later look that reaches back there would take its samples for the originals of their copies, which once [missed an alert](../dating.md#what-failed). That is worse than a revision.
+
+The seed passed in orders 0 to 5 just before 0.7.0, with no fix made for it.
