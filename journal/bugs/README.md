@@ -6,6 +6,10 @@ With "No wrong answer", what is left concerns only tests, cost or reach. Open on
 
 | Bug | What goes wrong | State |
 |---|---|---|
+| [seed-911437009](seed-911437009.md) | a fast clock's leap in a backlog is called a silence for a while | Open |
+| [seed-24437014](seed-24437014.md) | a switch's span stays `edges_away` though every edge is back | Open |
+| [seed-978437100](seed-978437100.md) | near a long backlog's end, a gap changes to `not_arrived` | Open |
+| [seed-243707](seed-243707.md) | an alert comes 0.6 s late, with one disk full and another put back | Open |
 | [twin-dated](twin-dated.md) | a twin's backlog is dated in full, though no clock is wrong | Open |
 | [slow-hq-failover](slow-hq-failover.md) | pictures took 8 s when one of headquarters' machines failed | Open |
 | [old-port-drain](old-port-drain.md) | a trial that closes a port may pass on what came through it | Mended |
@@ -1179,3 +1183,5 @@ With "No wrong answer", what is left concerns only tests, cost or reach. Open on
 | [fast-polls](fast-polls.md) | an edge whose clock steps dates Modbus polls by it, and raises a false alert | Mended |
 | [seed-927437009](seed-927437009.md) | a record keeps a steady value's sample that a late change has taken back | Open |
 | [kept-pause](kept-pause.md) | two answers of "busy" slow a Modbus device until it connects again | Mended |
+| [seed-77937006](seed-77937006.md) | a batch gateway speaks for a field gateway's switch under its new id | Mended |
+| [ridge-1](ridge-1.md) | beside what a budget has dropped, healthy sensors are `source_silent` | Mended |
