@@ -45,3 +45,5 @@ With 12 turbines, side by side on a busy computer, those alerts took up to 9.9 s
 On 0.6.0, the audit's seed 7712 had no late alert in one run. On [separate 2-core machines](../fleet.md#one-farm-again-for-060) it is still open: field gateways caught up in 30 s, and alerts that were due at the return took up to 20 s.
 
 With [flat reads](../flat-reads.md) and 27 turbines, the 10 s after the return took 29 processor-seconds. Alerts that were due then took 3.0 s (median) and 9.5 s, in one unchecked run on six cores of which a third was withheld. Separate machines were not tried again.
+
+With [those later changes](../backlog-first.md), the audit's seed 7712 had one late alert of 6,268, by 0.33 s. That is one run on five cores, of which a ninth was withheld.

@@ -50,3 +50,5 @@ With [one pass](../one-pass.md), on a busy computer, the last alert came after 3
 With fronts that [back up](../one-pass.md#backing-up), on three quiet cores, the last alert came after 48 s, and none was provisional after 55 s.
 
 With [flat reads](../flat-reads.md), on three cores of which a fifth was withheld, the last alert came after 54 s, and 104 were provisional. A trace showed about ten reviews a task, each of some 150 s, as the census listed old spans for 40 s. Legs waited about a second each for repairs.
+
+With [reviews that wait for their backlog](../backlog-first.md), on three cores of which a ninth was withheld, the last alert came after 41 s, and 101 were provisional. That is one run, and it was not traced.
