@@ -290,7 +290,11 @@ var plants = []plant{
 		f.erase("silent")
 		f.suffer(record.Fault{Type: record.Kill, Machines: edges(1, 2, 3, 4, 5)}, 520, 560)
 	}},
-	{"a silence ends while the farm holds gateways back", "", func(f farm) { f.missSilence(true, true) }},
+	{"a silence ends while the farm holds gateways back", "", func(f farm) {
+		f.missSilence(true, true)
+		f.suffer(record.Fault{Type: record.Crawl, Machines: edges(1, 2, 3)}, 560, 590)
+	}},
+	{"a hold is listed, and only another gateway waited", "8 missed-silence", func(f farm) { f.missSilence(true, true) }},
 	{"a hold is listed, though no gateway waited", "8 missed-silence", func(f farm) { f.missSilence(true, false) }},
 	{"a gateway waited, and no hold is listed", "8 missed-silence", func(f farm) { f.missSilence(false, true) }},
 	{"a silence is dated early", "6 wrong-window, 8 invented-silence", func(f farm) { f.change("silent", func(a *record.Alert) { a.Time = api.Time(at(570)) }) }},

@@ -66,7 +66,7 @@ func (j *judge) checkSilenceAlerted(rule record.Rule, f record.Fault, alerts []*
 	if heard == nil {
 		return
 	}
-	if due = max(due, j.heldUntil(rule, heard.Time+rule.Silent-record.Tick, due)); due >= f.To {
+	if due = max(due, j.heldUntil(rule, f.Turbine, heard.Time+rule.Silent-record.Tick, due)); due >= f.To {
 		return
 	}
 	j.result.Predicted++
@@ -93,19 +93,19 @@ func (j *judge) checkSilenceAlerted(rule record.Rule, f record.Fault, alerts []*
 
 // heldUntil returns the end of a hold in which a silence may have fallen due, between two times, or zero.
 // The rule's coverage must list it, and it counts only as far as gateways were truly kept waiting.
-func (j *judge) heldUntil(rule record.Rule, earliest, latest record.Time) (until record.Time) {
+func (j *judge) heldUntil(rule record.Rule, turbine int, earliest, latest record.Time) (until record.Time) {
 	for _, listed := range rule.Unjudged {
 		from, to := record.Time(listed.After), record.Time(listed.Through)
 		if from <= latest && to >= earliest {
-			until = max(until, min(to, j.keptWaitingUntil(max(from, earliest)))+2*record.Tick)
+			until = max(until, min(to, j.keptWaitingUntil(turbine, max(from, earliest)))+2*record.Tick)
 		}
 	}
 	return until
 }
 
 // keptWaitingUntil follows, from some time on, the messages that had no answer for a second. Each has as long again to be retried, up to 10 s.
-// One that was sent while its own gateway was cut off shows nothing.
-func (j *judge) keptWaitingUntil(t record.Time) record.Time {
+// One that was sent while its own gateway was cut off shows nothing, nor does another turbine's unless half of the edges were slow.
+func (j *judge) keptWaitingUntil(turbine int, t record.Time) record.Time {
 	var waits [][2]record.Time
 	for _, g := range j.Gateways {
 		for _, m := range g.Messages {
@@ -116,7 +116,10 @@ func (j *judge) keptWaitingUntil(t record.Time) record.Time {
 			isCutOff := func(f record.Fault) bool {
 				return f.Type == record.GatewayCut && f.Turbine == g.Turbine && f.From <= sent && sent <= f.To
 			}
-			if !slices.ContainsFunc(j.Faults, isCutOff) {
+			slowsHalf := func(f record.Fault) bool {
+				return isOfEdges(f) && isSlow(f) && 2*len(f.Machines) >= story.Edges && f.From <= m.Taken && sent <= f.To
+			}
+			if !slices.ContainsFunc(j.Faults, isCutOff) && (g.Turbine == turbine || slices.ContainsFunc(j.Faults, slowsHalf)) {
 				waits = append(waits, [2]record.Time{sent, m.Taken + min(m.Taken-sent, 10*record.Second)})
 			}
 		}

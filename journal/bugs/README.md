@@ -17,7 +17,7 @@ With "No wrong answer", what is left concerns only tests, cost or reach. Open on
 | [shown-again](shown-again.md) | an edge that returns alone from a power cut shows committed alerts as new | Mended |
 | [twin-signs](twin-signs.md) | a twin's lagging stream hides a switch's silence | Mended |
 | [sign-late](sign-late.md) | a late sign of life dates a silence up to 1 s late | Open |
-| [held-silence](held-silence.md) | silences ring for gateways that the farm holds back | Mended |
+| [held-silence](held-silence.md) | silences ring for gateways that the farm holds back | Mended in part |
 | [sec-1](sec-1.md) | a credential that is used at a farm works at headquarters | Open |
 | [slow-not-dated](slow-not-dated.md) | after a failover, a slow sensor's record is `not_dated` | Mended |
 | [steady-step](steady-step.md) | a steady sensor's record lists no step of its clock | Open |

@@ -49,4 +49,6 @@ Connections that share a token and a host pass for one gateway. So one that wait
 
 **Tests.** `TestAGatewayThatTheFarmHoldsBackIsNotSilent` and the two stories beside it, `TestWhenAGatewayIsHeldBack`, `TestWhoseSilenceAHoldPutsOff` and `TestAGatewayThatWaitsOutAFreezeWasHeldBackUnlessItHasLeft`.
 The simulation's pause only holds a machine's network, so the freeze was played on real processes: confirmed before, and withdrawn now.
-The simulation's check takes a listed hold only where a farm in trouble kept some gateway's samples unanswered for a second (`mayBeHeld`), and wants the silence at its end.
+The simulation's check takes a listed hold only where a farm in trouble kept a sample of that turbine unanswered for a second, or of any in an overload (`mayBeHeld`), and wants the silence at its end.
+An independent reader found that it first added up all gateways' short waits, and that all three checkers let any gateway's wait excuse any silence. Both are mended.
+`TestKnownABacklogThatFallsBehindThroughShortWaitsIsHeldBack` is an expected failure.

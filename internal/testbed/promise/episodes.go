@@ -68,7 +68,7 @@ func (c *checker) checkStory() {
 // withHold gives an alert of the story the time for which it may be put off. checkEpisodes says whether it must then still come.
 func (c *checker) withHold(a story.Alert) story.Alert {
 	at := sample.At(c.rec.Origin) + a.At
-	a.Within = max(a.Within, c.heldUntil(c.ruleNamed(a.Rule), a.Farm, sample.Span{From: at - 1, To: at + a.Within})-at)
+	a.Within = max(a.Within, c.heldUntil(c.ruleNamed(a.Rule), a.Farm, a.Turbine, sample.Span{From: at - 1, To: at + a.Within})-at)
 	return a
 }
 
@@ -299,7 +299,7 @@ func (c *checker) putOff(p partition, e oracle.Alert) sample.Time {
 			}
 		}
 		if _, late := c.leeway(c.on(p.rule, p.farm), p, e); math.IsNaN(e.Value) {
-			latest = max(latest, c.heldUntil(p.rule, p.farm, sample.Span{From: e.Time - inFlight, To: latest + late}))
+			latest = max(latest, c.heldUntil(p.rule, p.farm, e.Key.Turbine, sample.Span{From: e.Time - inFlight, To: latest + late}))
 		}
 	}
 	return latest
@@ -310,7 +310,7 @@ func (c *checker) endsBeforeItCounts(r *oracle.Rule, p partition, e oracle.Alert
 	latest := c.putOff(p, e)
 	return latest > e.Time && slices.ContainsFunc(testedGroups(r, e.Key), func(g group) bool {
 		stops := c.scripted(g, sim.Outage)
-		if c.heldUntil(p.rule, p.farm, sample.Span{From: e.Time - inFlight, To: latest}) == latest {
+		if c.heldUntil(p.rule, p.farm, e.Key.Turbine, sample.Span{From: e.Time - inFlight, To: latest}) == latest {
 			stops = stops.Union(c.scripted(g, sim.Silence, sim.Reboot, sim.Gap))
 		}
 		return slices.ContainsFunc(stops, func(stop sample.Span) bool { return stop.Has(e.Time) && stop.To < latest })

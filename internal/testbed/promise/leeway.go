@@ -1,13 +1,16 @@
 package promise
 
 import (
+	"cmp"
 	"slices"
 
 	"github.com/windsnap/windsnap/api"
 	"github.com/windsnap/windsnap/internal/rule/plan"
 	"github.com/windsnap/windsnap/internal/sample"
 	"github.com/windsnap/windsnap/internal/testbed/promise/oracle"
+	"github.com/windsnap/windsnap/internal/testbed/record"
 	"github.com/windsnap/windsnap/internal/testbed/sim"
+	"github.com/windsnap/windsnap/internal/testbed/story"
 )
 
 // leeway is how much earlier and later than the oracle's an alert's time may be. Both are zero unless it depends on
@@ -88,7 +91,7 @@ func testedGroups(r *oracle.Rule, key api.Key) (groups []group) {
 
 // heldUntil returns until when a rule's silence that is due in some span may be put off, or zero. Its coverage must list
 // that hold, which counts only while the farm was behind its gateways, and for the 10 s that those then get to try again.
-func (c *checker) heldUntil(r *rule, farm int, due sample.Span) (until sample.Time) {
+func (c *checker) heldUntil(r *rule, farm, turbine int, due sample.Span) (until sample.Time) {
 	const retry = 10 * second
 	if r == nil || r.Coverage == nil || !slices.ContainsFunc(r.plan.Tests, func(t plan.Test) bool { return t.Check == plan.Silent }) {
 		return 0
@@ -99,7 +102,7 @@ func (c *checker) heldUntil(r *rule, farm int, due sample.Span) (until sample.Ti
 			if share.Farm != farm || held.Empty() || held.From > due.To {
 				continue
 			}
-			for _, behind := range c.behind(farm, retry) {
+			for _, behind := range c.behind(farm, turbine, retry) {
 				if behind.Has(held.From + 1) {
 					until = max(until, min(held.To, behind.To)+plan.Tick)
 				}
@@ -109,11 +112,19 @@ func (c *checker) heldUntil(r *rule, farm int, due sample.Span) (until sample.Ti
 	return until
 }
 
-// behind returns when a farm had left samples unanswered for a second, and some time after each.
-func (c *checker) behind(farm int, after sample.Time) (spans sample.Spans) {
+// behind returns when a farm had left a turbine's samples unanswered for a second, and some time after each.
+// Any turbine's will do if it is zero, or while the farm is short of processors.
+func (c *checker) behind(farm, turbine int, after sample.Time) (spans sample.Spans) {
 	for _, log := range c.rec.Generators {
 		for _, line := range log { // They are a second apart, so one may show only the start of a wait.
-			if at, lag := sample.At(line.At), sample.Time(line.Lag*float64(second)); line.Farm == farm && lag > inFlight/2 {
+			at, lag := sample.At(line.At), sample.Time(line.Lag*float64(second))
+			isShort := func(f record.Fault) bool {
+				return f.Farm == farm && (f.Type == story.Starve || f.Type == story.Overload) && lasted(f).From <= at && at-lag <= lasted(f).To
+			}
+			if turbine != 0 && !slices.ContainsFunc(c.rec.Faults, isShort) {
+				lag = min(lag, at-sample.At(cmp.Or(line.Acknowledged[turbine], line.At)))
+			}
+			if line.Farm == farm && lag > inFlight/2 {
 				spans.Put(sample.Span{From: at - lag, To: at + second + min(lag+second, after)})
 			}
 		}

@@ -23,14 +23,17 @@ func (a *audit) mayBeUnheard(farm, rule int) (spans sample.Spans) {
 
 // mayBeHeld returns when a rule may say that it has put a silence off: while a farm in trouble kept a gateway's samples
 // waiting for a second or more, and for as long again, up to the 10 s that one gets to try again.
-func (a *audit) mayBeHeld(farm, rule int) (spans sample.Spans) {
+// It goes by one turbine's gateways, or with zero by all. In an overload, any gateway's wait will do.
+func (a *audit) mayBeHeld(farm, rule, turbine int) (spans sample.Spans) {
 	if !a.ruleOn(farm, a.textOf(rule)).Silent() {
 		return nil
 	}
 	var waits sample.Spans
+	overloaded := a.lasting(farm, overload)
 	for _, s := range a.sent.sensors {
 		for _, x := range s.readings {
-			if s.Farm == farm && x.sent != 0 {
+			isOwn := turbine == 0 || s.Turbine == turbine || overloaded.Meets(instant(x.sent))
+			if s.Farm == farm && isOwn && x.sent != 0 && cmp.Or(x.acked, x.abandoned, a.horizon)-x.sent >= second-beat {
 				waits.Put(sample.Span{From: x.sent - 1, To: cmp.Or(x.acked, x.abandoned, a.horizon) + beat})
 			}
 		}

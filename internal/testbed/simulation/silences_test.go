@@ -155,7 +155,11 @@ func (s *silences) checkNoneIsMissed() {
 
 // wantActive wants an alert to be active from the start of a span. A farm in trouble may date it later in the span.
 func (s *silences) wantActive(quiet, due sample.Span) {
-	for _, held := range s.held[[2]int{s.farm, s.rule}] {
+	listed := s.held[[2]int{s.farm, s.rule}]
+	if len(listed) > 0 {
+		listed = listed.Minus(listed.Minus(s.mayBeHeld(s.farm, s.rule, s.key.Turbine)))
+	}
+	for _, held := range listed {
 		if !held.Clip(sample.Span{From: due.From - beat, To: due.From + beat}).Empty() {
 			due.From = max(due.From, held.To)
 		}
