@@ -16,3 +16,4 @@ Such a command that is applied twice takes one snapshot, but counts two in cover
 **Left as it is.** A rule of silence still looks back 15 minutes, since it reads no log that would show a blackout.
 
 **Tests.** `TestALongFaultInABacklogIsRecordedAtEachTurn`, of which three cases in four failed before, and `TestATurnIsReadAgainWhereItsInputCameLateOrWasAway`.
+The finder's story passes.

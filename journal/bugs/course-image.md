@@ -15,4 +15,4 @@ The farm then committed that acknowledgement after the loss. It now commits none
 
 **Not chosen.** Every course's `Rev` at each connection: up to 20,000 rows to read for each farm, after each failover.
 
-**Test.** `TestACourseOutlivesADiskImage`. Only its half with the acknowledgement failed before.
+**Test.** `TestACourseOutlivesADiskImage`. Only its half with the acknowledgement failed before. The finder's story passed five runs in five.

@@ -6,3 +6,5 @@
 Lists by each three letters would end it, if a flood's shared note were listed once.
 
 **Test.** `TestKnownARareWordCostsLittleAmongManyNotes`.
+
+**Not tried.** A headquarters can go back to 0.6.0, which would write notes that such lists lack. A search that went by them would then miss answers, so they need a way to notice that first.

@@ -13,3 +13,4 @@
 **Not looked into.** The finder once saw a switch that was unknown for the lost disks listed as `source_silent`.
 
 **Test.** `TestATakerOffersWhatBothHoldersHaveComeBackWithout`.
+The finder's story passes.
