@@ -177,11 +177,12 @@ func (r *Reading) markAsCopy() {
 
 // WithLateUnheard marks all that an entry has of which the other leg may have been first, for an edge that can't ask.
 func WithLateUnheard(e *log.Entry, onChange sample.Kinds) *log.Entry {
+	const late = 4 * sample.Second // A twin that is only a little behind must not seem silent.
 	return withMarks(e, e.Kinds, func(kind sample.KindID, r *Reading) bool {
 		switch _, lag, ok := lifeOf(e, r); {
-		case onChange.Has(kind) && ok && lag > CopiesFrom:
+		case onChange.Has(kind) && ok && lag > late:
 			r.markAsCopy()
-		case !onChange.Has(kind) && r.Mode == Timed && e.Arrived-e.Span.To > CopiesFrom:
+		case !onChange.Has(kind) && r.Mode == Timed && e.Arrived-e.Span.To > late:
 			r.Mode = Last
 		default:
 			return false
