@@ -15,7 +15,7 @@ With "No wrong answer", what is left concerns only tests, cost or reach. Open on
 | [old-port-drain](old-port-drain.md) | a trial that closes a port may pass on what came through it | Mended |
 | [seed-72011202](seed-72011202.md) | switches that a gateway loses with its name are put down to the source or the farm | The check was wrong |
 | [shown-again](shown-again.md) | an edge that returns alone from a power cut shows committed alerts as new | Mended |
-| [twin-signs](twin-signs.md) | a twin's lagging stream hides a switch's silence | Mended |
+| [twin-signs](twin-signs.md) | a twin's lagging stream hides a switch's silence | Mended in part |
 | [sign-late](sign-late.md) | a late sign of life dates a silence up to 1 s late | Open |
 | [held-silence](held-silence.md) | silences ring for gateways that the farm holds back | Mended in part |
 | [sec-1](sec-1.md) | a credential that is used at a farm works at headquarters | Open |
@@ -55,7 +55,7 @@ With "No wrong answer", what is left concerns only tests, cost or reach. Open on
 | [seed-92001189](seed-92001189.md) | an alert is late after starved edges lose their quorum | Open |
 | [seed-92000952](seed-92000952.md) | a step back of whole flushes, in a shuffled backlog, is dated one flush late | Open |
 | [seed-63100032](seed-63100032.md) | an alert is late if a clock steps back as an edge restarts | Mended in part |
-| [seed-91001610](seed-91001610.md) | alerts resume just late after a blackout in which two edges have failed | Mended |
+| [seed-91001610](seed-91001610.md) | alerts resume just late after a blackout in which two edges have failed | Mended in part |
 | [rare-words](rare-words.md) | a search for a rare word passes over every note | Open |
 | [stale-without](stale-without.md) | a confirmed alert names input as missing that the farm has | Mended |
 | [drawn-815](drawn-815.md) | a fast clock's samples are misdated near its step | Mended |

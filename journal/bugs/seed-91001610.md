@@ -10,3 +10,5 @@ The last leader is the deaf one. A leader waits 0.7 s before it drops several ed
 **Fix.** After a blackout, the wait runs meanwhile (`View.AwaitedAfterBlackout`). The view comes 0.4 to 0.7 s sooner, in eight orders.
 
 **Test.** The seed, in `once_failed.txt`. It failed in 2 orders of 6 just before. A story with only the blackout and those two faults was on time in 12 runs.
+
+**Still rarely late.** An independent reader saw it fail by 93 ms at f492755c, after the fix, with `-order 4`, in 3 runs of 3. That was not traced. All 41 orders passed at ce7ffa5b, so no order is known to fail now.

@@ -21,3 +21,5 @@ A leg is now no copy until it has got beyond its own latest time, and one that g
 **Cost.** A lagging leg's own resend is still heard, as a lone gateway's is. A copy that is under 1 s late can date a silence that much later. Release 0.6.0 passes over the marks on signs and changes.
 
 **Tests.** `TestALaggingLegShowsNoLifeOfASwitchUnlessItIsFirst`. The finder's story passes on real processes, with all three turbines at 27 s. The paths for a lane's move have no test of their own.
+
+**Open,** since the fix for the step back. A leg that sends its backlog newest first goes back too, so its older copies are heard. An independent test showed the first symptom again that way, in one run. It has no test here.
