@@ -46,7 +46,7 @@ With "No wrong answer", what is left concerns only tests, cost or reach. Open on
 | [sec-2](sec-2.md) | an admin whom a disk image revived could keep their access | Mended in part |
 | [sec-4](sec-4.md) | mail with no password went to any server, with any certificate or none | Mended in part |
 | [stage-1](stage-1.md) | work on the past costs many times what it should | Mended in part |
-| [stalled-build](stalled-build.md) | an upgraded edge that judged nothing kept its turbines for five minutes | Mended |
+| [stalled-build](stalled-build.md) | an upgraded edge that judged nothing kept its turbines for five minutes | Mended in part |
 | [verge-3](verge-3.md) | a farm that polls Modbus at 100 Hz stays overloaded once it has missed polls | Mended in part |
 | [wallclock-1](wallclock-1.md) | once the edges' clocks are put right, the Go client's turbines raise nothing | Mended in part |
 | [wallclock-2](wallclock-2.md) | an edge's clock is set back, and its gateways' alerts are withdrawn | Mended in part |

@@ -11,6 +11,6 @@ A trial of running the fleet found it, with a build whose tasks take no input. A
 **Cost.** Those turbines' alerts are still over a minute late. The check is in the program on trial, so one that breaks the check too is left to the launcher's limit.
 
 **A second fix.** The minute is for tasks that may be waiting: for a gateway, for a fetch, or for a processor. If most have had input for 8 s, wait for none of those, and not one of them has moved, the trial fails then (`Runner.Owing`).
-A build that spins, or whose source stages or fetches hang, still gets the minute.
+A build that spins, or whose source stages or fetches hang, still gets the minute: `TestKnownAnEdgeWhoseTasksGetNoInputIsFoundOutInSeconds` is an expected failure.
 
 **A wrong guess:** that the ledger alone could tell in 10 s, as the expected failure had it. A task that waits for a gateway's flush looks the same there. `TestAnEdgeThatJudgesNothingIsFoundOutInSeconds` has the same limit, and gives the check what tasks owe. `TestOnlyATaskThatLeavesItsInputAloneIsOwing` is for that. No broken build was played on real processes.

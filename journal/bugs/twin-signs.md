@@ -22,4 +22,4 @@ A leg is now no copy until it has got beyond its own latest time, and one that g
 
 **Tests.** `TestALaggingLegShowsNoLifeOfASwitchUnlessItIsFirst`. The finder's story passes on real processes, with all three turbines at 27 s. The paths for a lane's move have no test of their own.
 
-**Open,** since the fix for the step back. A leg that sends its backlog newest first goes back too, so its older copies are heard. An independent test showed the first symptom again that way, in one run. It has no test here.
+**Open,** since the fix for the step back. A leg that sends its backlog newest first goes back too, so its older copies are heard. An independent test showed the first symptom again that way, in one run. `TestKnownALegThatSendsItsBacklogNewestFirstShowsNoLife` is an expected failure.
