@@ -48,6 +48,8 @@ About 880 seeds that nobody had played were spread evenly over 37 parts of the r
 | [243707, 206310](bugs/seed-243707.md) | Late only | Open |
 | 77937015 | The story took a snapshot that windsnap adds for a late source for a second request | The test is mended |
 
+Of the 514 stories, 364 were then played with `-order 1000`, and all passed. There was no time for the rest.
+
 Seed 1000024's alerts are `unverified` in three orders of six, and in none of four on a later build. Its edges are starved, so the order decides whether a sample is read over 2 s late. The checks allow the mark only then.
 
 These leads of 0.6.0 were followed too:
@@ -61,7 +63,7 @@ These leads of 0.6.0 were followed too:
 
 ## Not done
 
-- The quick tier was not run 30 times, nor the stories 10 times or in other orders than CI's. [Four of the thirteen eased checks](changed-checks-of-0.7.0.md) are not yet as strict as asked. Of that reader's looser tests, small resends are played again.
+- The quick tier was not run 30 times, nor the stories 10 times. [Four of the thirteen eased checks](changed-checks-of-0.7.0.md) are not yet as strict as asked. Of that reader's looser tests, small resends are played again.
 - Several new tests ran under a hundred times, and some were not seen to fail without their fixes. The door's use by the batch and line servers has no test.
 - The known issues that say `untested` have no expected failure.
 - `stages`, `after-overload` and `long-backlog` have [not ended at any large size](stages-and-overload.md). `site-failure` and `slow-edge` with `--twin` did not collapse at 36 and 27 turbines, but were not played without the fixes.
