@@ -8,8 +8,8 @@
 The finder's runs were not traced. An edge that is cut off and then killed gave the same gap in the simulation.
 
 **Fix.** A source stage that finds such a process asks the readers whether a connection has missed nothing since. If so, it has the writer vouch again, waits for that, and logs the doubt together with the notice that voids it.
-It doesn't if the value ends as one that only the dead edge saw.
+It is meant not to if the value ends as one that only the dead edge saw, but see [lone-pulse](lone-pulse.md).
 
 That also narrows a [lead](../leads-direct.md): a standby now needs to be a second older than the doubt, and not three.
 
-**Tests.** The case `kill` of both of [lone-marks](lone-marks.md)'s.
+**Test.** The case `kill` of `TestWhatOnlyAnEdgeThatIsCutOffMissesIsNoGap`.

@@ -13,3 +13,7 @@ func TestKnownWhatACutOffEdgeMissedBeforeItsRestartIsNoGap(t *testing.T) {
 		r.add(fault{kind: kill, at: 26 * second, length: 7 * second, farm: 1, machine: 1})
 	}, (*readRun).checkAll)
 }
+
+func TestKnownAPulseThatOnlyACutOffEdgeSawDoesNotOutlastIt(t *testing.T) {
+	playLonePulse(t, kill, (*readRun).diesAlone)
+}

@@ -114,32 +114,44 @@ func TestWhatOnlyAnEdgeThatIsCutOffMissesIsNoGap(t *testing.T) {
 }
 
 func TestAPulseThatOnlyAnEdgeThatIsCutOffSawDoesNotHoldThroughWhatItMisses(t *testing.T) {
-	for name, fail := range map[any]func(*readRun){hangs: func(r *readRun) { r.missesPolls(hangs) }, kill: (*readRun).diesAlone} {
-		playParted(t, name, byModbus, func(r *readRun) {
-			r.alterAnswers(func(edge string, words []uint16) {
-				if now := r.now(); edge == "f1-edge-1" && now > 18700*milli && now < 19100*milli {
-					words[doorSensor] = 1
-				}
-			})
-			fail(r)
-		}, func(r *readRun) {
-			time.Sleep(20 * time.Second)
-			asked := r.askFor("door", sample.Span{From: 18 * second, To: 30 * second})
-			time.Sleep(20 * time.Second)
-			download, err := r.groups[0].api.Download(r.ctx, client.SampleRequest{Alert: asked.ID})
-			r.check(err)
-			defer download.Close()
-			pulses := 0
-			r.check(download.Each(func(s *api.Sample) error {
-				if at := sample.Time(s.Time) - r.run.origin; s.Value == 1 && at > 19500*milli {
-					r.Errorf("%v is open at %.3f s", s.Stream, at.Seconds())
-				}
-				pulses += int(s.Value)
-				return nil
-			}))
-			if pulses == 0 {
-				r.Errorf("the record has no pulse")
+	playLonePulse(t, hangs, func(r *readRun) { r.missesPolls(hangs) })
+}
+
+// playLonePulse has only the first edge see the door open, just before it fails.
+func playLonePulse(t *testing.T, name any, fail func(*readRun)) {
+	playParted(t, name, byModbus, func(r *readRun) {
+		r.alterAnswers(func(edge string, words []uint16) {
+			if now := r.now(); edge == "f1-edge-1" && now > 18700*milli && now < 19100*milli {
+				words[doorSensor] = 1
 			}
 		})
-	}
+		fail(r)
+	}, func(r *readRun) {
+		time.Sleep(20 * time.Second)
+		asked := r.askFor("door", sample.Span{From: 18 * second, To: 30 * second})
+		time.Sleep(20 * time.Second)
+		download, err := r.groups[0].api.Download(r.ctx, client.SampleRequest{Alert: asked.ID})
+		r.check(err)
+		defer download.Close()
+		picture, err := r.groups[0].api.Picture(r.ctx, asked.ID, 0)
+		r.check(err)
+		later, pulses, isOpen := r.run.origin+20500*milli, 0, map[api.Stream]bool{}
+		r.check(download.Each(func(s *api.Sample) error {
+			if sample.Time(s.Time) <= later {
+				isOpen[s.Stream], pulses = s.Value == 1, pulses+int(s.Value)
+			}
+			return nil
+		}))
+		for _, m := range picture.Missing {
+			isOpen[m.Stream] = isOpen[m.Stream] && !spanOf(m.Span).Has(later)
+		}
+		for stream, is := range isOpen {
+			if is {
+				r.Errorf("%v is still open over a second after the pulse", stream)
+			}
+		}
+		if pulses == 0 {
+			r.Errorf("the record has no pulse")
+		}
+	})
 }

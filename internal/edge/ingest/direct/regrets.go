@@ -135,7 +135,7 @@ func (r *reader) samplesAround(ctx context.Context, list []regret) (all, others 
 		if one.loss != nil && !slices.Contains(s.kinds, r.Sensors[one.sensor].Kind) {
 			s.kinds = append(s.kinds, r.Sensors[one.sensor].Kind)
 		}
-		s.span = s.span.Hull(sample.Span{From: one.at - arrivesWithin, To: sample.Forever})
+		s.span = s.span.Hull(sample.Span{From: one.at - sample.Minute, To: sample.Forever}) // The others reported each value when they were parted.
 	}
 	if s.kinds != nil {
 		r.gather(ctx, []*search{s}, recoveryPatience)
@@ -144,7 +144,7 @@ func (r *reader) samplesAround(ctx context.Context, list []regret) (all, others 
 		return make([][]Reading, len(r.Sensors)), make([][]Reading, len(r.Sensors))
 	}
 	all, _ = r.farmsIn([]*search{s}, nil)
-	s.entries = slices.DeleteFunc(s.entries, func(e log.Entry) bool { return e.ID.Taker == r.all.Boot })
+	s.entries = slices.DeleteFunc(s.entries, func(e log.Entry) bool { return e.ID.Taker == r.all.Boot || e.Flags&log.Carry != 0 }) // A carry may repeat this one's.
 	others, _ = r.farmsIn([]*search{s}, nil)
 	return all, others
 }
