@@ -1185,3 +1185,4 @@ With "No wrong answer", what is left concerns only tests, cost or reach. Open on
 | [kept-pause](kept-pause.md) | two answers of "busy" slow a Modbus device until it connects again | Mended |
 | [seed-77937006](seed-77937006.md) | a batch gateway speaks for a field gateway's switch under its new id | Mended |
 | [ridge-1](ridge-1.md) | beside what a budget has dropped, healthy sensors are `source_silent` | Mended |
+| [lone-pulse](lone-pulse.md) | a switch keeps a pulse that only a cut-off edge saw, if that edge then dies | Open |
