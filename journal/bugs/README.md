@@ -1174,13 +1174,13 @@ With "No wrong answer", what is left concerns only tests, cost or reach. Open on
 | [seed-87750009](seed-87750009.md) | the simulation's gateway left out samples of a rounded second | Mended |
 | [direct-doubt](direct-doubt.md) | an OPC UA counter was listed as unknown for 43 ms around an edge's cut-off | Mended |
 | [unseen-pulse](unseen-pulse.md) | a switch stays at a pulse's value if a takeover's look at the logs times out | Mended |
-| [outside-4](outside-4.md) | one slow OPC UA node delays the whole turbine, and raises a false silence | Mended |
+| [outside-4](outside-4.md) | one slow OPC UA node delays the whole turbine, and raises a false silence | Mended in part |
 | [depot-1](depot-1.md) | `retire` lets go of an edge that read turbines while the others were off | Mended |
 | [bypassed-vouch](bypassed-vouch.md) | a new primary restates an old value, though a change went round it | Mended |
 | [parts-as-signs](parts-as-signs.md) | an OPC UA backlog that comes in parts restates switches' old values | Mended in part |
 | [lone-marks](lone-marks.md) | what a cut-off edge misses is a gap in values that the others read | Mended in part |
 | [lone-orphan](lone-orphan.md) | switches are unknown until the next view if an edge dies that the farm had dropped | Mended |
-| [fast-polls](fast-polls.md) | an edge whose clock steps dates Modbus polls by it, and raises a false alert | Mended |
+| [fast-polls](fast-polls.md) | an edge whose clock steps dates Modbus polls by it, and raises a false alert | Mended in part |
 | [seed-927437009](seed-927437009.md) | a record keeps a steady value's sample that a late change has taken back | Open |
 | [kept-pause](kept-pause.md) | two answers of "busy" slow a Modbus device until it connects again | Mended |
 | [seed-77937006](seed-77937006.md) | a batch gateway speaks for a field gateway's switch under its new id | Mended |

@@ -13,3 +13,5 @@ The audit's run was not traced. Probably the fifth edge was the turbine's reader
 **What is left.** An edge that crawls may time out on a sound server, which it can't tell from the server's fault. The audit's run has not been repeated.
 
 **Tests.** `TestTheTimeInWhichNoEdgeReadsATurbineIsTheFarmsFault`, and that run, which depends on timing.
+
+A later try of that run, on six cores, was stopped after five minutes with no result.
