@@ -104,7 +104,7 @@ After that reading, the linked snapshots' limit was clipped too, and the frozen 
 
 ## Changes after those readings
 
-Their author wrote this part, and nobody else has read them.
+Their author wrote this part. The next reading covers them.
 
 | Test or check | Change |
 |---|---|
@@ -119,3 +119,55 @@ Their author wrote this part, and nobody else has read them.
 | `moments` | The simulation's gateway [left out samples](bugs/seed-87750009.md) that it noted as sent |
 | `TestWhateverGoesWrongTheAlertsEndAsInACalmRun` | Stricter: it checks `without`, and has three more stories |
 | `fitfulLink` | The stand-in also says which packets were answered. Its expected failure is a row of the plain test |
+
+## A third reading, from b130184b to 06feded5
+
+An independent reader wrote none of these changes. It ran about ten tests, and three seeds. All else is from reading. No seed left `once_failed.txt`.
+
+### Looser
+
+| Test or check | Verdict |
+|---|---|
+| Silences that wait out a hold, in all three checkers | **Too loose at first, and mended in 2d7a0542.** `mayBeHeld` added up all gateways' short waits: with none over 0.5 s, it allowed a hold of 55 s. Any gateway's wait also excused any turbine's silence. They still go by turbine, where the promise goes by gateway. The simulation's and the test bed's take waits of 0.7 and 0.5 s for the promised 1 s. The mend was only read |
+| `wentBackFrom` | Looser, with reason. The stamps must truly have gone back, the network gives the time, and the span can't run on. That is the manual's `not_dated`. Seed 63000001 passed at f492755c with either check, so only the new table test holds it |
+| `TestAHeldValueGoesByAnImportThatNamesOrDropsItsMark` | The test was wrong. An import at 80.93 s gives alerts at 82 and 102 s, which is right for one that must cross the link. It wants the same alerts, as exactly |
+| `opcua/reads_test.go`, new | **Its workload was eased.** Its serial server allows four sessions, from two. With three, notifications waited 3 s. That is [outside-4](bugs/outside-4.md), which is listed again, with no test. Its last 0.4 s go unchecked, for a sample that waits for its message |
+| `TestAPulseThatOnlyAnEdgeThatIsCutOffSawDoesNotHoldThroughWhatItMisses`, new | It now sees a value that holds on, and so its killed case is an [expected failure](bugs/lone-pulse.md). **It no longer forbids an open sample after 20.5 s.** It should do both |
+| `.ci/steps` | The web server's tests meet the race detector on a less crowded machine. They assert the same. The commit doesn't say what failed |
+| `readers_feed_on_themselves.py` | Looser, with reason. Promise 8 goes by the samples kept, and it wants the alert at the first hot poll |
+| `disowned`, and seed 22196 of dating | The old checks were wrong. The manual makes two names two gateways, and a look has a resend's values |
+
+### Expected failures that were dropped
+
+| Bug | Verdict |
+|---|---|
+| [seed-91001610](bugs/seed-91001610.md) | **Dropped while it still failed,** at f492755c with `-order 4`, by 93 ms. All 41 orders passed at ce7ffa5b. It is listed again, with no test |
+| [stalled-build](bugs/stalled-build.md) | Its plain test has other input. The old story still failed, and is back as an expected failure |
+| held-silence, plug-27 and rounded-overtaken | Each has a plain test as strict, but left a rest that was in no list. Those are listed now, as are the rests of lone-marks, fast-polls and parts-as-signs |
+| The others | Each has a plain test or seed that wants as much. old-port-drain and small-words had no expected failure |
+
+### As strict, or stricter
+
+- `checkValue` wants no value where the record lists a switch as unknown since before its window. It then accepts nothing else.
+- `checkUnread`, the pictures after the download, the stories of chance, shown-again's story and the test of twins' arrivals are stricter.
+- The tests of `IsNew` and `waitsBehind` went with their mechanisms, and their successors have the same aims. `fitfulLink` takes `hasEnded` from the expected result, so `TestOnlyAnAnswerVouchesForTheOtherEnd` is what holds the link's part.
+- The new entries of `heldBack` were not tried against 0.6.0.
+
+### The manual
+
+**Promise 8 is weaker for silences.** One that falls due while its gateway is held back waits, and raises nothing if it ends meanwhile. Coverage lists that time. This ends false silences, but the wait has no bound, which is a known issue.
+
+Promise 7 is stronger, and the limit on a fast clock's backlog is gone. Known issues still break the new words of promise 7.
+`turbines.md` has two new costs: no polls from an edge whose clock is far off, and `--lose-data` after a lost quorum. Neither stands in for a fix.
+
+### Rows held to be no bug, or two worlds
+
+| Row | Verdict |
+|---|---|
+| [seed-72011202](bugs/seed-72011202.md), [seed-87750009](bugs/seed-87750009.md), [seed-63000001](bugs/seed-63000001.md) | Agreed: the check or the test's gateway was wrong |
+| [office-20](bugs/office-20.md) | No bug, since the manual already said that each end counts what it has heard of. But "Mended" is the wrong word: only the manual and the test changed, from 20 to 20 at each end |
+| [plug-23](bugs/plug-23.md) | **Not ended.** The input is the same, but the old value is shown as known, which is true in only one world. It is back among the wrong answers |
+| The limit of [plug-32](bugs/plug-32.md) | Two worlds, but **not ended.** A backlog whose failure and return come over 2 s apart leaves a failed value as good, with only `estimated` times. It has no known issue or expected failure |
+| [rounded-slow](bugs/rounded-slow.md) | Agreed. The record says what is true in both worlds, and its expected failure stays |
+| The rest of [pry-5](bugs/pry-5.md) | Agreed that the input is the same. The samples repeat what the server said |
+| The rests of [twin-old-copy](bugs/twin-old-copy.md) and [wallclock-5](bugs/wallclock-5.md) | Later evidence parts their worlds, so they are rightly open |
