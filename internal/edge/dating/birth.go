@@ -21,3 +21,24 @@ func keepBirthsWithTheirSamples(samples []Sample, settled sample.Time) {
 		}
 	}
 }
+
+// keepSamplesWithTheirBirths does the reverse. A birth that is on time shows the offset of its sample, which a backlog
+// may bring just beyond the first run's end, where it passes for one of that run's.
+func keepSamplesWithTheirBirths(samples []Sample, settled sample.Time) {
+	births := map[saying]*Sample{}
+	for i := range samples {
+		if s := &samples[i]; s.IsBirth && s.Offset != 0 && OnTime(s.lag(), s.Offset) {
+			births[s.saying()] = s
+		}
+	}
+	for i := 0; i < len(samples) && len(births) > 0; i++ {
+		if s, birth := &samples[i], births[samples[i].saying()]; birth != nil && !s.IsBirth && s.Offset == birth.Offset {
+			delete(births, s.saying()) // It has its own, so an equal one is another run's.
+		}
+	}
+	for i := 0; i < len(samples) && len(births) > 0; i++ {
+		if s, birth := &samples[i], births[samples[i].saying()]; birth != nil && s.Unverified && s.Arrived > max(settled, birth.Arrived) {
+			s.Offset, s.Unverified = birth.Offset, birth.Unverified
+		}
+	}
+}

@@ -60,3 +60,25 @@ func TestABirthIsOfTheRunThatHasItsSample(t *testing.T) {
 		}
 	}
 }
+
+// The clock steps back at 100 s, in an outage. The backlog's newest part comes first, and its stamps follow on from the first run's.
+func TestASampleIsOfTheRunOfItsBirth(t *testing.T) {
+	all := story(after100(0, -10), always(0), sample.Span{})[:1800]
+	const stated = 1105
+	birth := arriving(all[stated:stated+1], 110*second+610*ms)
+	birth[0].IsBirth = true
+	for _, from := range []int{1090, 1100, stated} {
+		for _, at := range []sample.Time{111 * second, 114 * second} {
+			samples := slices.Concat(all[:1000], birth, arriving(all[from:stated+1], at), arriving(all[1000:from], 115*second), all[1150:])
+			var offsets []sample.Time
+			for _, s := range dateTogether(period, samples)[0] {
+				if s.saying() == birth[0].saying() {
+					offsets = append(offsets, s.Offset)
+				}
+			}
+			if len(offsets) != 2 || offsets[0] != offsets[1] {
+				t.Errorf("from %d at %d: the birth and its sample have the offsets %v", from, at/second, offsets)
+			}
+		}
+	}
+}

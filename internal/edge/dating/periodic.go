@@ -68,6 +68,7 @@ func Periodic(samples []Sample, period sample.Time, fresh Fresh, terms Terms) Co
 	})
 	course.dateResends(samples, originals, fresh, settled)
 	keepBirthsWithTheirSamples(samples, settled)
+	keepSamplesWithTheirBirths(samples, settled)
 	return course
 }
 
