@@ -1,6 +1,10 @@
 package dating
 
-import "github.com/windsnap/windsnap/internal/sample"
+import (
+	"slices"
+
+	"github.com/windsnap/windsnap/internal/sample"
+)
 
 // keepBirthsWithTheirSamples moves each birth that is not on time, if another sample says the same under an offset that would make it so.
 // A birth states its sensor's newest sample, which a backlog may bring again much later, and among a second run's it then passes for a new one.
@@ -25,20 +29,19 @@ func keepBirthsWithTheirSamples(samples []Sample, settled sample.Time) {
 // keepSamplesWithTheirBirths does the reverse. A birth that is on time shows the offset of its sample, which a backlog
 // may bring just beyond the first run's end, where it passes for one of that run's.
 func keepSamplesWithTheirBirths(samples []Sample, settled sample.Time) {
-	births := map[saying]*Sample{}
 	for i := range samples {
-		if s := &samples[i]; s.IsBirth && s.Offset != 0 && OnTime(s.lag(), s.Offset) {
-			births[s.saying()] = s
+		birth := &samples[i]
+		if !birth.IsBirth || birth.Offset == 0 || !OnTime(birth.lag(), birth.Offset) {
+			continue
 		}
-	}
-	for i := 0; i < len(samples) && len(births) > 0; i++ {
-		if s, birth := &samples[i], births[samples[i].saying()]; birth != nil && !s.IsBirth && s.Offset == birth.Offset {
-			delete(births, s.saying()) // It has its own, so an equal one is another run's.
+		isEqual := func(s Sample) bool { return !s.IsBirth && s.saying() == birth.saying() }
+		if slices.ContainsFunc(samples, func(s Sample) bool { return isEqual(s) && s.Offset == birth.Offset }) {
+			continue // It has its own, so an equal one is another run's.
 		}
-	}
-	for i := 0; i < len(samples) && len(births) > 0; i++ {
-		if s, birth := &samples[i], births[samples[i].saying()]; birth != nil && s.Unverified && s.Arrived > max(settled, birth.Arrived) {
-			s.Offset, s.Unverified = birth.Offset, birth.Unverified
+		for j := i + 1; j < len(samples); j++ {
+			if s := &samples[j]; s.Unverified && s.Arrived > settled && isEqual(*s) {
+				s.Offset, s.Unverified = birth.Offset, birth.Unverified
+			}
 		}
 	}
 }
