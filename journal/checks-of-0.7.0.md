@@ -80,3 +80,27 @@ These leads of 0.6.0 were followed too:
 - SCADA files with a line such as "Page 1 of 2", or a footer of words, are refused since the fixes to imports.
 - By reading, an edge that goes back to 0.6.0 during a port's trial passes it unchecked.
 - A Modbus link never unlearns its pause, so two chance answers of "busy" could slow a healthy device until it connects again: [kept-pause](bugs/kept-pause.md).
+
+## The second round of fixes
+
+| Check | Result |
+|---|---|
+| The 85 light scripts of 0.6.0's known bugs, on b130184b | 83 right. outside-4 and witness-5 failed, and were worked on |
+| About 880 new seeds, on changing code | 12 failed |
+| 364 of 514 stories with `-order 1000` | All passed |
+| `.ci/run` on 4ef442f5, beside other work | Failed: a lint, an estimate of memory, two stories, and `TestALargeSnapshotIsRankedATurbineAtATime`, whose request took over its 30 s under the race detector. Those tests now run later, when the machine is less crowded |
+| All stories and once-failed seeds, on 078fd132 | Seed 91000331 [counted a sample twice](bugs/seed-91000186.md) |
+
+Three independent tests had an hour each with b130184b, and made 14 finds. Two of those were one bug of the work on speed, [parts-as-signs](bugs/parts-as-signs.md).
+Three more had half an hour each with the fixes, and found ten bugs that those had made. [An independent reader](changed-checks-of-0.7.0.md) went through the changed tests.
+
+**Not done.** Most new tests ran tens of times or less, and several were not seen to fail without their fixes. Few of the new kinds of bug are drawn by seeds. The recorded answers were not compared, and no published figure was timed again.
+
+**Leads**
+
+- After a disk image of a lone HQ: seven courses stayed `unread`, and one webhook id had two bodies.
+- After starvation, eight records once waited until their deadline as `not_checked`. In one overloaded run of twins, silences stayed active for six minutes.
+- Some Modbus alerts differ from a replay. A Modbus switch stays known for 3 s after its device has gone.
+- In two paired runs, a storm's pictures came 20 s or more later with the changes of [backlog-first](backlog-first.md).
+- Seeds 70000001, 70000008 and 87500100 have late alerts, and 87637102 fails within [rounded-slow](bugs/rounded-slow.md). [seed-63000126](bugs/seed-63000126.md) names three narrow cases that are left.
+- Not tried: hundreds of gateways at the door, long outages of the link, two links, many farms, the limit of 100,000 alerts, and the Go client.

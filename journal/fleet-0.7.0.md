@@ -37,3 +37,17 @@ After 185 s, fetches of the past took 23%, half of it to load segments again.
 
 At full size on 16 cores of the shared machine, of which the host withheld 34%, 2afc650c played seed 81002 with `--as-site`. All 18,593 records ended complete, and 137 M samples were right. But 72 alerts were late, by up to 9 s among those printed, and one first revision called 0.3 s `source_silent`.
 That is not clean, so the 14 farms were not borrowed. **The question that it leaves** is whether that lateness is the host's, which one farm on separate machines can answer.
+
+ce7ffa5b then played seed 81003 on 16 machines, with edges of two cores. **All 18,592 records ended complete, and 142 M samples were right. Two alerts were late,** by 1.5 s each.
+Both were of one turbine, in the 3 s after an edge was cut off. That cut parted the edge from its gateways too, so they probably waited as for a [frozen one](bugs/frozen-taker.md). It was not traced.
+The check lacked the generators' logs, so it knew of no acknowledgement. Power cuts were the test bed's own.
+
+| | Shared machine | Separate machines |
+|---|--:|--:|
+| Late alerts | 72 | 2 |
+| Lone alerts at the farm, median, s | 0.197 | 0.004 |
+| Lone pictures, median, s | 0.82 | 0.53 |
+| A storm's slowest alert at HQ, s | 1.70 | 0.78 |
+| Last alert from before the blackout, s | 14.6 | 8.5 |
+
+The seeds and commits differ, and the machines' clocks were up to 0.06 s apart. Most of the lateness seems to have been the host's. The fleet itself has not run.

@@ -6,31 +6,43 @@ With "No wrong answer", what is left concerns only tests, cost or reach. Open on
 
 | Bug | What goes wrong | State |
 |---|---|---|
+| [starved-not-dated](starved-not-dated.md) | a dying gateway's last seconds were `not_dated` on starved edges | Open |
 | [seed-911437009](seed-911437009.md) | a fast clock's leap in a backlog is called a silence for a while | Open |
 | [seed-24437014](seed-24437014.md) | a switch's span stays `edges_away` though every edge is back | Open |
 | [seed-978437100](seed-978437100.md) | near a long backlog's end, a gap changes to `not_arrived` | Open |
 | [seed-243707](seed-243707.md) | an alert comes 0.6 s late, with one disk full and another put back | Open |
 | [twin-dated](twin-dated.md) | a twin's backlog is dated in full, though no clock is wrong | Open |
 | [slow-hq-failover](slow-hq-failover.md) | pictures took 8 s when one of headquarters' machines failed | Open |
-| [old-port-drain](old-port-drain.md) | a trial that closes a port may pass on what came through it | Mended |
-| [seed-72011202](seed-72011202.md) | switches that a gateway loses with its name are put down to the source or the farm | The check was wrong |
-| [shown-again](shown-again.md) | an edge that returns alone from a power cut shows committed alerts as new | Mended |
-| [twin-signs](twin-signs.md) | a twin's lagging stream hides a switch's silence | Mended in part |
 | [sign-late](sign-late.md) | a late sign of life dates a silence up to 1 s late | Open |
-| [held-silence](held-silence.md) | silences ring for gateways that the farm holds back | Mended in part |
 | [sec-1](sec-1.md) | a credential that is used at a farm works at headquarters | Open |
-| [slow-not-dated](slow-not-dated.md) | after a failover, a slow sensor's record is `not_dated` | Mended |
 | [steady-step](steady-step.md) | a steady sensor's record lists no step of its clock | Open |
+| [seed-92001189](seed-92001189.md) | an alert is late after starved edges lose their quorum | Open |
+| [seed-92000952](seed-92000952.md) | a step back of whole flushes, in a shuffled backlog, is dated one flush late | Open |
+| [rare-words](rare-words.md) | a search for a rare word passes over every note | Open |
+| [starved-step](starved-step.md) | a clock's step back on starved edges is dated late | Open |
+| [fast-limit](fast-limit.md) | a limit beside a `silent` test waits for the farm's clock | Open |
+| [seed-78000289](seed-78000289.md) | a Sparkplug node's alert is a few seconds late after its gateways were starved | Open |
+| [backlog-5](backlog-5.md) | while a full-size farm catches up, a first revision blames a sensor for one sample | Open |
+| [K62](K62.md) | after a blackout, alerts came seconds late | Open |
+| [K58](K58.md) | alerts that had waited for the quorum come seconds after its return | Open |
+| [K45](K45.md) | too little processor time makes alerts late | Open |
+| [K64](K64.md) | a returning edge's alerts are late | Open |
+| [count-3](count-3.md) | a small farm judges for minutes after 38 s with no quorum | Open |
+| [K61](K61.md) | a storm of 60,000 alerts is seconds late | Open |
+| [seed-71310986](seed-71310986.md) | a move revises a complete record only to mark its times | Open |
+| [seed-71310343](seed-71310343.md) | with no quorum, an edge with an old disk works alone | Open |
+| [seed-71321201](seed-71321201.md) | a switch is unsure as `farm_restarted`, though one edge kept running | Open |
+| [frozen-taker](frozen-taker.md) | a field gateway's alerts wait until it leaves a frozen edge | Open |
+| [seed-927437009](seed-927437009.md) | a record keeps a steady value's sample that a late change has taken back | Open |
+| [lone-pulse](lone-pulse.md) | a switch keeps a pulse that only a cut-off edge saw, if that edge then dies | Open |
+| [twin-signs](twin-signs.md) | a twin's lagging stream hides a switch's silence | Mended in part |
+| [held-silence](held-silence.md) | silences ring for gateways that the farm holds back | Mended in part |
 | [backlog-bytes](backlog-bytes.md) | samples cross the link again | Mended in part |
-| [small-words](small-words.md) | small faults of the tools and pages | Mended |
-| [course-words](course-words.md) | a slow fault's course, the event log and the grid report say some untrue things | Mended |
 | [wallclock-5](wallclock-5.md) | edges that start with their clocks behind lose a field gateway's alerts | Mended in part |
 | [reader-away](reader-away.md) | the time in which no edge reads a turbine is put down to its source | Mended in part |
 | [brink-2](brink-2.md) | a rule of silence unpacks a whole backlog, and an edge passes 4 GiB | Mended in part |
 | [brink-3](brink-3.md) | a backlog of over 10 minutes has every sample dated again | Mended in part |
 | [count-of-sensors](count-of-sensors.md) | health reads a backlog's notices again and again | Mended in part |
-| [engineer-3](engineer-3.md) | the worst value had no caveat when the peak was not seen | Mended |
-| [seed-92002316](seed-92002316.md) | a reboot's gap is `not_dated` during a later backlog | Mended |
 | [gauge-5](gauge-5.md) | one slow path between two edges keeps gateways out of an idle edge | Mended in part |
 | [last-batches-unread](last-batches-unread.md) | a busy edge drops the last batches of a gateway that has died | Mended in part |
 | [latch-6](latch-6.md) | what the fixes to receivers left, or broke | Mended in part |
@@ -42,7 +54,7 @@ With "No wrong answer", what is left concerns only tests, cost or reach. Open on
 | [plug-23](plug-23.md) | with no rebirth, one edge's restart leaves steady switches unknown for good | Mended in part |
 | [plug-27](plug-27.md) | a change in the same write as a step back leaves the old value with no mark | Mended in part |
 | [plug-29](plug-29.md) | a Sparkplug clock that is put right just after the first birth loses data | Mended in part |
-| [plug-32](plug-32.md) | a failure in a backlog shrinks to an instant, with no mark | Mended |
+| [plug-32](plug-32.md) | a failure in a backlog shrinks to an instant, with no mark | Mended in part |
 | [sec-2](sec-2.md) | an admin whom a disk image revived could keep their access | Mended in part |
 | [sec-4](sec-4.md) | mail with no password went to any server, with any certificate or none | Mended in part |
 | [stage-1](stage-1.md) | work on the past costs many times what it should | Mended in part |
@@ -50,18 +62,41 @@ With "No wrong answer", what is left concerns only tests, cost or reach. Open on
 | [verge-3](verge-3.md) | a farm that polls Modbus at 100 Hz stays overloaded once it has missed polls | Mended in part |
 | [wallclock-1](wallclock-1.md) | once the edges' clocks are put right, the Go client's turbines raise nothing | Mended in part |
 | [wallclock-2](wallclock-2.md) | an edge's clock is set back, and its gateways' alerts are withdrawn | Mended in part |
-| [wallclock-6](wallclock-6.md) | one edge's fast clock makes its twin gateways silent | Mended |
 | [wallclock-3](wallclock-3.md) | an edge whose clock is ahead makes its field gateways silent | Mended in part |
-| [seed-92001189](seed-92001189.md) | an alert is late after starved edges lose their quorum | Open |
-| [seed-92000952](seed-92000952.md) | a step back of whole flushes, in a shuffled backlog, is dated one flush late | Open |
 | [seed-63100032](seed-63100032.md) | an alert is late if a clock steps back as an edge restarts | Mended in part |
 | [seed-91001610](seed-91001610.md) | alerts resume just late after a blackout in which two edges have failed | Mended in part |
-| [rare-words](rare-words.md) | a search for a rare word passes over every note | Open |
+| [twin-old-copy](twin-old-copy.md) | a twin's old copies hide a silence | Mended in part |
+| [rounded-overtaken](rounded-overtaken.md) | the rest of a rounded second leaves no hole if the next overtakes it | Mended in part |
+| [lever-poll](lever-poll.md) | a returning edge's Modbus answers replace some that were saved | Mended in part |
+| [failover-seam](failover-seam.md) | after a failover, first revisions blame a sensor for one sample | Mended in part |
+| [silence-twice](silence-twice.md) | a true silence is withdrawn, and raised again one tick later | Mended in part |
+| [chore-6](chore-6.md) | a dead edge that was retired and revoked sent false alerts when it booted | Mended in part |
+| [loose-checks](loose-checks.md) | the simulation excused more on wrong clocks than the promises do | Mended in part |
+| [upload-stall](upload-stall.md) | after field gateways' backlogs, a farm uploads next to nothing | Mended in part |
+| [K5](K5.md) | if every HQ machine's index is damaged at once, only a backup helps | Mended in part |
+| [K3](K3.md) | one run of `blackout` said that 594,072 samples had not arrived | Mended in part |
+| [backlog-2](backlog-2.md) | a busy farm collapsed from a few turbines' backlog, and blamed its gateways | Mended in part |
+| [outlet-4](outlet-4.md) | CSV exports had other numbers than were sent | Mended in part |
+| [seed-71940005](seed-71940005.md) | a silence is confirmed, and withdrawn when the samples that ended it move | Mended in part |
+| [frozen-orphan](frozen-orphan.md) | a node that was paused just before its launcher was killed stayed for good | Mended in part |
+| [outside-4](outside-4.md) | one slow OPC UA node delays the whole turbine, and raises a false silence | Mended in part |
+| [parts-as-signs](parts-as-signs.md) | an OPC UA backlog that comes in parts restates switches' old values | Mended in part |
+| [lone-marks](lone-marks.md) | what a cut-off edge misses is a gap in values that the others read | Mended in part |
+| [fast-polls](fast-polls.md) | an edge whose clock steps dates Modbus polls by it, and raises a false alert | Mended in part |
+| [fleet-1](fleet-1.md) | a farm that is catching up passes its work from edge to edge | Mended |
+| [depot-3](depot-3.md) | after a link's outage, the separate ends of a storm's alerts shared one message | Mended |
+| [old-port-drain](old-port-drain.md) | a trial that closes a port may pass on what came through it | Mended |
+| [seed-72011202](seed-72011202.md) | switches that a gateway loses with its name are put down to the source or the farm | The check was wrong |
+| [shown-again](shown-again.md) | an edge that returns alone from a power cut shows committed alerts as new | Mended |
+| [slow-not-dated](slow-not-dated.md) | after a failover, a slow sensor's record is `not_dated` | Mended |
+| [small-words](small-words.md) | small faults of the tools and pages | Mended |
+| [course-words](course-words.md) | a slow fault's course, the event log and the grid report say some untrue things | Mended |
+| [engineer-3](engineer-3.md) | the worst value had no caveat when the peak was not seen | Mended |
+| [seed-92002316](seed-92002316.md) | a reboot's gap is `not_dated` during a later backlog | Mended |
+| [wallclock-6](wallclock-6.md) | one edge's fast clock makes its twin gateways silent | Mended |
 | [stale-without](stale-without.md) | a confirmed alert names input as missing that the farm has | Mended |
 | [drawn-815](drawn-815.md) | a fast clock's samples are misdated near its step | Mended |
-| [starved-step](starved-step.md) | a clock's step back on starved edges is dated late | Open |
 | [rounded-slow](rounded-slow.md) | samples with rounded times are doubled, marked or left out | Mended, but for a limit |
-| [twin-old-copy](twin-old-copy.md) | a twin's old copies hide a silence | Mended in part |
 | [verge-2](verge-2.md) | headquarters' memory grows while a farm that others save from is away | Mended |
 | [hinge-5](hinge-5.md) | a case's export gives two sensors one name | Mended |
 | [steward-4](steward-4.md) | a line that is cut inside a number is stored | Mended |
@@ -81,7 +116,6 @@ With "No wrong answer", what is left concerns only tests, cost or reach. Open on
 | [history-before-birth](history-before-birth.md) | a Sparkplug birth is held against a value that history has replaced | Mended |
 | [empty-end](empty-end.md) | an edge crashes as it stands in for an end with no sample | Mended |
 | [stale-tally](stale-tally.md) | health counts a message as parked that has been read | Mended |
-| [rounded-overtaken](rounded-overtaken.md) | the rest of a rounded second leaves no hole if the next overtakes it | Mended in part |
 | [rounded-twice](rounded-twice.md) | a twin's rounded samples count twice after a step back | Mended |
 | [seed-91000186](seed-91000186.md) | a birth's sample counts twice after a step back | Mended |
 | [slow-return](slow-return.md) | after a short blackout, an alert is raised only when slow disks recover | Mended |
@@ -95,12 +129,10 @@ With "No wrong answer", what is left concerns only tests, cost or reach. Open on
 | [seed-911000013](seed-911000013.md) | a long backlog's leap is `not_arrived` for a while | Mended |
 | [seed-74600264](seed-74600264.md) | a story ended before a record's revision was due | Check replaced |
 | [seed-74600319](seed-74600319.md) | a record is partial as `not_dated`, with no backlog | Mended |
-| [fast-limit](fast-limit.md) | a limit beside a `silent` test waits for the farm's clock | Open |
 | [seed-74600947](seed-74600947.md) | coverage calls a time ambiguous that is not | Mended |
 | [seed-74600958](seed-74600958.md) | an alert is missed after a field clock's step back and a blackout | Two worlds |
 | [marks-held](marks-held.md) | a gateway's held value ignores an import that names its mark | Mended |
 | [quality-order](quality-order.md) | a failure and its return change places in a backlog that is out of order | Mended |
-| [seed-78000289](seed-78000289.md) | a Sparkplug node's alert is a few seconds late after its gateways were starved | Open |
 | [seed-87000011](seed-87000011.md) | an alert is late after a field clock steps back | Mended |
 | [twin-cost](twin-cost.md) | gateways that send everything to two edges overload the farm | Mended |
 | [verge-1](verge-1.md) | on a farm that reads OPC UA, one edge's restart starts a collapse that doesn't mend | Mended |
@@ -112,21 +144,9 @@ With "No wrong answer", what is left concerns only tests, cost or reach. Open on
 | [seed-210168](seed-210168.md) | an alert waits for a rest whose cause has passed | Mended |
 | [undeclared](undeclared.md) | what a gateway's record leaves undeclared was a guess, with a mark | Mended, but for a limit of upgrades |
 | [seed-71700147](seed-71700147.md) | a record blames a clock's step for a gap that is 10 s away from it | Mended |
-| [backlog-5](backlog-5.md) | while a full-size farm catches up, a first revision blames a sensor for one sample | Open |
-| [K62](K62.md) | after a blackout, alerts came seconds late | Open |
-| [K58](K58.md) | alerts that had waited for the quorum come seconds after its return | Open |
-| [K45](K45.md) | too little processor time makes alerts late | Open |
-| [K64](K64.md) | a returning edge's alerts are late | Open |
-| [count-3](count-3.md) | a small farm judges for minutes after 38 s with no quorum | Open |
-| [K61](K61.md) | a storm of 60,000 alerts is seconds late | Open |
 | [late-not-dated](late-not-dated.md) | after starvation, a record is `not_dated` long after its slow clock is live | Mended |
-| [seed-71310986](seed-71310986.md) | a move revises a complete record only to mark its times | Open |
-| [seed-71310343](seed-71310343.md) | with no quorum, an edge with an old disk works alone | Open |
 | [seed-71310176](seed-71310176.md) | an hour's step back inside a backlog takes 10 s to date | Mended |
-| [lever-poll](lever-poll.md) | a returning edge's Modbus answers replace some that were saved | Mended in part |
-| [seed-71321201](seed-71321201.md) | a switch is unsure as `farm_restarted`, though one edge kept running | Open |
 | [K11](K11.md) | re-dating a fast clock's backlog withdraws confirmed alerts | Mended |
-| [frozen-taker](frozen-taker.md) | a field gateway's alerts wait until it leaves a frozen edge | Open |
 | [seed-32000253](seed-32000253.md) | alerts name input as missing, on a clock that is just 2 s slow | Mended |
 | [left-204](left-204.md) | A true silence can be withdrawn, and raised again with another id | No fix is possible |
 | [K1](K1.md) | an alert that only one cut-off edge has shown is lost with that edge's disk | No fix is possible |
@@ -140,7 +160,7 @@ With "No wrong answer", what is left concerns only tests, cost or reach. Open on
 | [K59](K59.md) | on an edge that is alone, a gateway that waits for its answer gets no alerts | No fix is possible |
 | [wrench-2](wrench-2.md) | a station that 0.4.0 put on feeder 1 stays there | No fix is possible |
 | [caveat-50](caveat-50.md) | If a farm's only edge is put back from a disk image, an alert that is raised again has another snapshot id there than at HQ | No fix is possible |
-| [office-20](office-20.md) | requests that came together passed the limit of 20 snapshots by hand | Mended |
+| [office-20](office-20.md) | requests that came together passed the limit of 20 snapshots by hand | Mended; the rest is no bug |
 | [cable-7](cable-7.md) | a bridge's move makes Sparkplug switches unknown, though nothing is lost | No fix is possible |
 | [seed-71850548](seed-71850548.md) | a true alert is withdrawn when two wrong clocks shut its gate | No fix is possible |
 | [bridge-undeclared](bridge-undeclared.md) | an undeclared bridge's queued value is acknowledged and dropped | Mended |
@@ -422,7 +442,6 @@ With "No wrong answer", what is left concerns only tests, cost or reach. Open on
 | [needless-rebuilt](needless-rebuilt.md) | a complete record's seal is `rebuilt`, though nothing was lost | Mended |
 | [seed-71850377](seed-71850377.md) | a revision has moved samples at neither of their times | Mended |
 | [slow-backlog](slow-backlog.md) | an alert says that an hour of its input did not come, though it all did | Mended |
-| [failover-seam](failover-seam.md) | after a failover, first revisions blame a sensor for one sample | Mended in part |
 | [seed-71850036](seed-71850036.md) | a gateway's outage is listed as `not_dated` | Mended |
 | [seed-93000311](seed-93000311.md) | a dead gateway's silence was listed as `not_dated` | Mended |
 | [caveat-29](caveat-29.md) | After 21,000 alerts on a turbine, its earlier backlog raises none | Mended |
@@ -430,7 +449,6 @@ With "No wrong answer", what is left concerns only tests, cost or reach. Open on
 | [office-14](office-14.md) | `verify` doubted an untouched export's rule, and the export listed other farms' turbines | Mended |
 | [trace-11](trace-11.md) | a farm and headquarters disagreed for good on which alerts were shelved | Mended |
 | [office-15](office-15.md) | the first acknowledgement was lost | Mended |
-| [silence-twice](silence-twice.md) | a true silence is withdrawn, and raised again one tick later | Mended in part |
 | [caveat-8](caveat-8.md) | A dead gateway with no heartbeat or will leaves its switches unmarked | Mended |
 | [inlet-12](inlet-12.md) | after `Resume`, the Go client states a switch's old value as sure | Mended |
 | [left-305](left-305.md) | An unreadable MQTT message leaves an old value in a complete record | Mended |
@@ -468,7 +486,6 @@ With "No wrong answer", what is left concerns only tests, cost or reach. Open on
 | [anew-7](anew-7.md) | a Modbus register that keeps requests waiting holds up its block | Mended |
 | [witness-5](witness-5.md) | One edge that keeps failing holds back records whose samples are acknowledged | Mended |
 | [chore-5](chore-5.md) | A restored HQ deletes snapshots by the backup's retention and holds, a minute after its start | Mended |
-| [chore-6](chore-6.md) | a dead edge that was retired and revoked sent false alerts when it booted | Mended in part |
 | [chore-7](chore-7.md) | After a restore, an edge that was replaced since the backup shows as revoked, and can be replaced with no check | Mended |
 | [chore-8](chore-8.md) | a rename by `rules apply --prune` left the rule's webhook quiet | Mended |
 | [wire-13](wire-13.md) | a new QoS 2 change is taken for a resend of an old one, and lost | Mended |
@@ -629,7 +646,6 @@ With "No wrong answer", what is left concerns only tests, cost or reach. Open on
 | [seed-71400378](seed-71400378.md) | a birth's sample is kept twice, a minute apart | Mended |
 | [seed-71400233](seed-71400233.md) | acknowledged samples cross the link again, after a snapshot by hand | Mended |
 | [seed-21006040](seed-21006040.md) | a record blames a disk for samples that were never acknowledged | Mended |
-| [loose-checks](loose-checks.md) | the simulation excused more on wrong clocks than the promises do | Mended in part |
 | [seed-71400351](seed-71400351.md) | an alert is confirmed 40 s early, and then withdrawn | Mended |
 | [direct-3](direct-3.md) | after a handover, an unchanged OPC UA value was listed as unknown | Mended |
 | [direct-4](direct-4.md) | a value stayed known for 2 s after its OPC UA server had died | Mended |
@@ -637,7 +653,6 @@ With "No wrong answer", what is left concerns only tests, cost or reach. Open on
 | [note-as-loss](note-as-loss.md) | a note on a silence had 32 days of trends summed again | Mended |
 | [direct-1](direct-1.md) | an edge that was behind brought back an old OPC UA value | Mended |
 | [direct-2](direct-2.md) | a cut-off edge read a value that the others read too | Mended |
-| [upload-stall](upload-stall.md) | after field gateways' backlogs, a farm uploads next to nothing | Mended in part |
 | [backlog-6](backlog-6.md) | after a backlog, a record stays `not_checked` | Mended |
 | [seed-71003214](seed-71003214.md) | on a starved farm, the silence of a dead gateway is `not_dated` | Mended |
 | [seed-88000369](seed-88000369.md) | on a slightly slow clock, an entry that the farm held up makes a silence `not_dated` | Mended |
@@ -664,11 +679,7 @@ With "No wrong answer", what is left concerns only tests, cost or reach. Open on
 | [restore-late](restore-late.md) | a restore lost what the farms still had, and left a record complete without it | Mended |
 | [safe-3](safe-3.md) | a restore revived a revoked token | Mended |
 | [manual-5](manual-5.md) | an empty HQ shows a farm's earlier alerts under a new rule | Mended |
-| [K5](K5.md) | if every HQ machine's index is damaged at once, only a backup helps | Mended in part |
-| [K3](K3.md) | one run of `blackout` said that 594,072 samples had not arrived | Mended in part |
-| [backlog-2](backlog-2.md) | a busy farm collapsed from a few turbines' backlog, and blamed its gateways | Mended in part |
 | [backlog-4](backlog-4.md) | a backlog at QoS 0 can lie unread for seconds | Mended |
-| [outlet-4](outlet-4.md) | CSV exports had other numbers than were sent | Mended in part |
 | [value-4](value-4.md) | a blackout is given as the silence of a value under a will | Mended |
 | [clock-10](clock-10.md) | a field clock's step makes a record partial with nothing lost | Two worlds |
 | [time-5](time-5.md) | a fast clock behind an equal delay passed for a right one | Two worlds |
@@ -1075,14 +1086,13 @@ With "No wrong answer", what is left concerns only tests, cost or reach. Open on
 | [seed-65000327](seed-65000327.md) | an alert was confirmed at a wrong time, after a step back of two flushes | Mended |
 | [seed-71500029](seed-71500029.md) | a record was complete with a second run that had yet to move | Mended |
 | [seed-23700004](seed-23700004.md) | a record lists no gap in a step of 164 ms at 10 Hz | Two worlds |
-| [seed-71940005](seed-71940005.md) | a silence is confirmed, and withdrawn when the samples that ended it move | Mended in part |
 | [seed-66000086](seed-66000086.md) | a record is partial for an instant that was not checked | Mended |
 | [seed-71800139](seed-71800139.md) | a piece has samples that were moved there while their time was in doubt | Mended |
 | [seed-71800291](seed-71800291.md) | a record calls a time `as_sent` that its farm has since doubted | Mended |
 | [seed-74000408](seed-74000408.md) | an edge that has lost the lead and its successor send the same samples | Mended |
 | [seed-71322074](seed-71322074.md) | a span crosses the link again, in a story with a frozen edge | Mended |
 | [seed-63000023](seed-63000023.md) | a blackout joins the faults of a rule that also tests silence | Mended |
-| [seed-63000126](seed-63000126.md) | a gap of a source is put down to a dead edge | Mended |
+| [seed-63000126](seed-63000126.md) | a gap of a source is put down to a dead edge | Mended in part |
 | [seed-62004019](seed-62004019.md) | a chattering state lost its samples after a step back | Mended, but for a limit |
 | [seed-63000001](seed-63000001.md) | a check faults `not_dated` after a resend behind a birth | Check replaced |
 | [twin-switch](twin-switch.md) | behind two bridges, a Sparkplug switch is unknown though no message is lost | Mended, but for a limit |
@@ -1169,20 +1179,13 @@ With "No wrong answer", what is left concerns only tests, cost or reach. Open on
 | [outdated-chain](outdated-chain.md) | after an import, a rewired sensor could have its old node's values | Mended |
 | [spare-period](spare-period.md) | a backlog near a change of session stayed `unverified` in some reads | Mended |
 | [endless-limit](endless-limit.md) | the check of promise 9 could not fail on a farm with switches | Mended |
-| [frozen-orphan](frozen-orphan.md) | a node that was paused just before its launcher was killed stayed for good | Mended in part |
 | [seed-978000027](seed-978000027.md) | an alert just after an import stays provisional while an edge is dead | Mended |
 | [seed-87750009](seed-87750009.md) | the simulation's gateway left out samples of a rounded second | Mended |
 | [direct-doubt](direct-doubt.md) | an OPC UA counter was listed as unknown for 43 ms around an edge's cut-off | Mended |
 | [unseen-pulse](unseen-pulse.md) | a switch stays at a pulse's value if a takeover's look at the logs times out | Mended |
-| [outside-4](outside-4.md) | one slow OPC UA node delays the whole turbine, and raises a false silence | Mended in part |
 | [depot-1](depot-1.md) | `retire` lets go of an edge that read turbines while the others were off | Mended |
 | [bypassed-vouch](bypassed-vouch.md) | a new primary restates an old value, though a change went round it | Mended |
-| [parts-as-signs](parts-as-signs.md) | an OPC UA backlog that comes in parts restates switches' old values | Mended in part |
-| [lone-marks](lone-marks.md) | what a cut-off edge misses is a gap in values that the others read | Mended in part |
 | [lone-orphan](lone-orphan.md) | switches are unknown until the next view if an edge dies that the farm had dropped | Mended |
-| [fast-polls](fast-polls.md) | an edge whose clock steps dates Modbus polls by it, and raises a false alert | Mended in part |
-| [seed-927437009](seed-927437009.md) | a record keeps a steady value's sample that a late change has taken back | Open |
 | [kept-pause](kept-pause.md) | two answers of "busy" slow a Modbus device until it connects again | Mended |
 | [seed-77937006](seed-77937006.md) | a batch gateway speaks for a field gateway's switch under its new id | Mended |
 | [ridge-1](ridge-1.md) | beside what a budget has dropped, healthy sensors are `source_silent` | Mended |
-| [lone-pulse](lone-pulse.md) | a switch keeps a pulse that only a cut-off edge saw, if that edge then dies | Open |

@@ -100,7 +100,7 @@ type subject struct {
 	repeat bool // For event.Repeat.
 }
 
-func turnsOf(row *index.Row) int { return 1 + row.View().Alert.Rev + row.Retold }
+func turnsOf(row *index.Row) int { return 1 + row.View().Rev + row.Retold }
 
 // Note works out what a change of a row is news of, and sets its Retold. Before is nil for a new alert.
 func (n News) Note(before, after *index.Row) {

@@ -139,6 +139,8 @@ func playLonePulse(t *testing.T, name any, fail func(*readRun)) {
 		r.check(download.Each(func(s *api.Sample) error {
 			if sample.Time(s.Time) <= later {
 				isOpen[s.Stream], pulses = s.Value == 1, pulses+int(s.Value)
+			} else if s.Value == 1 {
+				r.Errorf("%v is open at %.3f s", s.Stream, (sample.Time(s.Time) - r.run.origin).Seconds())
 			}
 			return nil
 		}))
