@@ -104,3 +104,6 @@ Three more had half an hour each with the fixes, and found ten bugs that those h
 - In two paired runs, a storm's pictures came 20 s or more later with the changes of [backlog-first](backlog-first.md).
 - Seeds 70000001, 70000008 and 87500100 have late alerts, and 87637102 fails within [rounded-slow](bugs/rounded-slow.md). [seed-63000126](bugs/seed-63000126.md) names three narrow cases that are left.
 - Not tried: hundreds of gateways at the door, long outages of the link, two links, many farms, the limit of 100,000 alerts, and the Go client.
+- A second turbine's SCADA export that is appended with no header is taken for the first's, with only a note of an odd line.
+
+The finders' scripts were run again on 68d6cbb9. Four still fail, and are known issues: an OPC UA backlog that never ends ([parts-as-signs](bugs/parts-as-signs.md)), two of slow Reads ([outside-4](bugs/outside-4.md)), and an edge that stutters ([lone-marks](bugs/lone-marks.md)). The first is new since b130184b.
