@@ -34,8 +34,6 @@ type Machine struct {
 	Arrived func(*log.Entry)
 	// Commit, if set before Start, is given its keeper's commands.
 	Commit func(context.Context, state.Command) error
-	// Read, if set, gives its keeper the ledger's state.
-	Read func(func(*state.State))
 	// Led, if set before Start, says whether it has a leader.
 	Led func() bool
 	// SyncTakes is how many nanoseconds each sync of its disk takes.
@@ -43,6 +41,7 @@ type Machine struct {
 	// Syncs counts those.
 	Syncs atomic.Int64
 
+	read  atomic.Pointer[func(func(*state.State))]
 	sched *sched.Scheduler
 	clogs atomic.Int64
 	host  *memnet.Host
@@ -76,14 +75,17 @@ func NewMachineWithBudget(t *testing.T, world *memnet.World, name string, disk *
 		Listed: func(context.Context, []int) (uint64, error) { return 0, nil },
 		Commit: func(ctx context.Context, c state.Command) error { return m.Commit(ctx, c) },
 		Read: func(f func(*state.State)) {
-			if m.Read != nil {
-				m.Read(f)
+			if read := m.read.Load(); read != nil {
+				(*read)(f)
 			}
 		},
 		Pin: func(context.Context) error { return nil },
 	}, m.Log)
 	return m
 }
+
+// ReadFrom gives its keeper a ledger, also while it runs. Until then it has none.
+func (m *Machine) ReadFrom(read func(func(*state.State))) { m.read.Store(&read) }
 
 // Clog has work of some class keep the machine's one processor busy, until it is freed.
 func (m *Machine) Clog(t *testing.T, class sched.Class) (free func()) {

@@ -24,7 +24,7 @@ func TestAnOldDiskIsDoubtedBeforeItsOwnEdgeKnows(t *testing.T) {
 			f.start("a", disk)
 			time.Sleep(time.Second)
 			for _, asker := range []string{"a", "c"} {
-				f.machines[asker].Read = f.Read
+				f.machines[asker].ReadFrom(f.Read)
 				had := f.machines[asker].Keeper.Gather(f.t.Context(), s.query())
 				if isDoubted := had.MayHaveLostThrough() >= s.Span.To; isDoubted != isOld || s.isIn(had.Entries) == isOld {
 					t.Errorf("with an old disk (%v), %s has %d entries, and doubts them: %v", isOld, asker, len(had.Entries), isDoubted)

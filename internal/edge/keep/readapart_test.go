@@ -14,7 +14,7 @@ import (
 
 func TestAnEdgeThatMayAloneHaveReadATurbineIsNotSpared(t *testing.T) {
 	story(t, func(f *farm) {
-		f.machines["a"].Read = f.Read
+		f.machines["a"].ReadFrom(f.Read)
 		loseTurbine := func() {
 			lost := state.Outage{Turbine: 1, Protocol: "modbus", Cause: state.NotConnected}
 			f.Apply(state.Command{Outages: state.Outages{lost: {{From: sample.Now() - sample.Second, To: sample.Now()}}}})

@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"strings"
+	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -29,7 +30,7 @@ type revising struct {
 	hangsAt float64
 
 	began    time.Time
-	oil      *ua.DataValue
+	oil      *atomic.Pointer[ua.DataValue] // Reads and Publish run side by side, so each takes a copy.
 	isNew    bool
 	clock    uint32 // Its handle.
 	ticked   time.Time
@@ -40,7 +41,8 @@ func (s *revising) Call(ctx context.Context, _ *ua.NodeID, request ua.Request, a
 	switch answer := answer.(type) {
 	case *ua.CreateSubscriptionResponse:
 		answer.RevisedPublishingInterval, answer.RevisedMaxKeepAliveCount = float64(s.interval.Milliseconds()), s.keepAlive
-		s.began, s.oil, s.isNew = time.Now(), good(0, time.Since(noon).Seconds()-600), true
+		s.began, s.isNew, s.oil = time.Now(), true, new(atomic.Pointer[ua.DataValue])
+		s.oil.Store(good(0, time.Since(noon).Seconds()-600))
 	case *ua.CreateMonitoredItemsResponse:
 		result, item := &ua.MonitoredItemCreateResult{RevisedQueueSize: 30}, request.(*ua.CreateMonitoredItemsRequest).ItemsToCreate[0]
 		if isClock := item.ItemToMonitor.NodeID.IntID() != 1; isClock && s.hasClock {
@@ -50,7 +52,7 @@ func (s *revising) Call(ctx context.Context, _ *ua.NodeID, request ua.Request, a
 		}
 		answer.Results = []*ua.MonitoredItemCreateResult{result}
 	case *readResponse:
-		read := *s.oil
+		read := *s.oil.Load()
 		read.ServerTimestamp = s.serverTime(time.Now(), read.SourceTimestamp)
 		answer.Results = []*dataValue{(*dataValue)(&read)}
 	case *publishResponse:
@@ -71,11 +73,11 @@ func (s *revising) publish() *publishResponse {
 			s.hangsAt = 0
 		}
 		if s.isNew {
-			report(1, s.oil)
+			report(1, new(*s.oil.Load()))
 		}
 		for s.isNew = false; len(s.changes) > 0 && s.changes[0] <= time.Since(s.began).Seconds(); s.changes = s.changes[1:] {
-			s.oil = good(s.changes[0], s.began.Sub(noon).Seconds()+s.changes[0])
-			report(1, s.oil)
+			s.oil.Store(good(s.changes[0], s.began.Sub(noon).Seconds()+s.changes[0]))
+			report(1, new(*s.oil.Load()))
 		}
 		if s.clock != 0 && time.Since(s.ticked) >= time.Duration(tickEvery) {
 			s.ticked = time.Now()
@@ -86,7 +88,7 @@ func (s *revising) publish() *publishResponse {
 		return notified(s.sequence+1, time.Since(noon).Seconds())
 	}
 	s.sequence++
-	answer := notified(s.sequence, time.Since(noon).Seconds(), s.oil)
+	answer := notified(s.sequence, time.Since(noon).Seconds(), new(*s.oil.Load()))
 	answer.Notification.Data[0].Body = must.Get(ua.Encode(&changes))
 	return answer
 }
