@@ -90,6 +90,7 @@ These leads of 0.6.0 were followed too:
 | 364 of 514 stories with `-order 1000` | All passed |
 | `.ci/run` on 4ef442f5, beside other work | Failed: a lint, an estimate of memory, two stories, and `TestALargeSnapshotIsRankedATurbineAtATime`, whose request took over its 30 s under the race detector. Those tests now run later, when the machine is less crowded |
 | All stories and once-failed seeds, on 078fd132 | Seed 91000331 [counted a sample twice](bugs/seed-91000186.md) |
+| `.ci/run` on 06feded5 | Failed: that seed, a lint, and races in two tests' stand-ins |
 
 Three independent tests had an hour each with b130184b, and made 14 finds. Two of those were one bug of the work on speed, [parts-as-signs](bugs/parts-as-signs.md).
 Three more had half an hour each with the fixes, and found ten bugs that those had made. [An independent reader](changed-checks-of-0.7.0.md) went through the changed tests.
