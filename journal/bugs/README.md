@@ -1189,3 +1189,4 @@ With "No wrong answer", what is left concerns only tests, cost or reach. Open on
 | [kept-pause](kept-pause.md) | two answers of "busy" slow a Modbus device until it connects again | Mended |
 | [seed-77937006](seed-77937006.md) | a batch gateway speaks for a field gateway's switch under its new id | Mended |
 | [ridge-1](ridge-1.md) | beside what a budget has dropped, healthy sensors are `source_silent` | Mended |
+| [second-title](second-title.md) | another turbine's export, joined on with no header, was taken for the first's | Mended |

@@ -227,6 +227,10 @@ func (l *layout) isPageFurniture(cells []string) bool {
 	return slices.ContainsFunc(l.titles, func(r row) bool { return r.is(cells) })
 }
 
+var letters = regexp.MustCompile(`\pL+`)
+
+func firstWord(cells []string) string { return letters.FindString(strings.Join(cells, " ")) }
+
 // decimalMarks judges each column by its own numbers, or else by the whole file's.
 func (l *layout) decimalMarks(chosen string) []byte {
 	const point, comma = 1, 2

@@ -195,6 +195,12 @@ func (r *Reader) swallowsRows(hasTooMany bool) bool {
 // FollowsHead reports whether the header came again just before the current row.
 func (r *Reader) FollowsHead() bool { return r.followsHead }
 
+// ResemblesTitle reports whether the current row starts with the same word as one above the header.
+func (r *Reader) ResemblesTitle() bool {
+	word := firstWord(r.cells)
+	return word != "" && slices.ContainsFunc(r.layout.titles, func(title row) bool { return firstWord(title.cells) == word })
+}
+
 // Err is what ended the rows, or nil at the end of the file.
 func (r *Reader) Err() error { return r.err }
 

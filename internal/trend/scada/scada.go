@@ -101,7 +101,7 @@ func (f *File) Each(visit func(api.TrendRow, trend.Value) error) error {
 		} else if err == nil {
 			err = f.line(periods, visit)
 		}
-		if f.lacksTime && isOdd(err) && slices.ContainsFunc(f.sensors, f.hasWord) {
+		if f.lacksTime && isOdd(err) && (slices.ContainsFunc(f.sensors, f.hasWord) || f.table.ResemblesTitle()) {
 			head = cmp.Or(head, err)
 		}
 		if err := f.Odd.endLine(err); err != nil {
