@@ -246,6 +246,9 @@ func (m *Mesh) serve(ctx context.Context, listener net.Listener, bringsReplies b
 			}
 			_, err := io.ReadFull(in, frame)
 			p := (*m.peers.Load())[name]
+			if p == nil {
+				m.knocked.Store(true)
+			}
 			if err != nil || p == nil || !m.receive(ctx, p, frame) {
 				return
 			}

@@ -124,6 +124,7 @@ type Mesh struct {
 	stepping    atomic.Bool
 	dispatching atomic.Int32 // Peers' frames.
 	ownDue      atomic.Bool  // This edge has sent itself something urgent.
+	knocked     atomic.Bool  // An edge that is no peer has called, and may just have been admitted.
 	lastCall    atomic.Uint64
 	messages    atomic.Uint64
 	work        sync.WaitGroup
@@ -198,7 +199,7 @@ func (m *Mesh) Run(ctx context.Context, members func() map[string]string) {
 	var told presence.Status
 	var strain float64 // Rises with each late beat, and fades.
 	for beat := 0; ; beat++ {
-		if beat%statusEvery == 0 || len(*m.peers.Load()) < 2 {
+		if m.knocked.Swap(false) || beat%statusEvery == 0 || len(*m.peers.Load()) < 2 {
 			m.setPeers(ctx, members())
 		}
 		strain *= 0.995

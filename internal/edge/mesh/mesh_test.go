@@ -109,3 +109,36 @@ func TestRestartedEdgeGetsItsFirstReply(t *testing.T) {
 		}
 	})
 }
+
+// A new member counts towards a majority at once, so a farm may have no view until its leader reaches that one.
+func TestAnEdgeThatIsAdmittedIsSoonInReach(t *testing.T) {
+	for admitted := time.Second; admitted < 2*time.Second; admitted += 130 * time.Millisecond {
+		synctest.Test(t, func(t *testing.T) {
+			ctx, cancel := context.WithCancel(t.Context())
+			var work sync.WaitGroup
+			defer work.Wait()
+			defer cancel()
+			world, began := memnet.New(1), time.Now()
+			start := func(name string, before map[string]string) *Mesh {
+				m := New(name, 1, world.Host(name, trust.Identity{Role: trust.Edge, Farm: 1, Name: name}), slog.New(slog.DiscardHandler))
+				work.Go(func() {
+					m.Run(ctx, func() map[string]string {
+						if time.Since(began) < admitted {
+							return before
+						}
+						return map[string]string{"a": "a", "b": "b", "new": "new"}
+					})
+				})
+				return m
+			}
+			founders := map[string]string{"a": "a", "b": "b"}
+			a := start("a", founders)
+			start("b", founders)
+			start("new", nil)
+			time.Sleep(admitted + 5*Beat)
+			if !a.Reachable("new") {
+				t.Errorf("an edge that was admitted at %v is out of reach half a second later", admitted)
+			}
+		})
+	}
+}
