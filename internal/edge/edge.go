@@ -81,9 +81,11 @@ type Edge struct {
 	name    string
 	boot    uint64
 	started time.Time
-	stop    context.CancelFunc
-	work    sync.WaitGroup
-	disk    *slowDisk
+	// hasCheckedClocks says that it has found whether the farm's are in doubt since its start.
+	hasCheckedClocks atomic.Bool
+	stop             context.CancelFunc
+	work             sync.WaitGroup
+	disk             *slowDisk
 
 	farmSettings *farmSettings
 	bundles      bundles
@@ -204,7 +206,7 @@ func start(opts Options, own *farmSettings) (*Edge, error) {
 	for _, run := range []func(context.Context){
 		e.log.Run, e.keeper.Run, e.sources.Run, e.notices.run, e.uplink.Run, e.trends.Run, e.keepReceipt,
 		e.runLooks, e.runProofs, e.runAccounts, e.saveEarlyAccounts, e.shareEarlyAccounts, e.showEarlyAccounts,
-		e.runDiary, e.runControl, e.runTakingBack, e.runCuts, e.runHeadroom, e.followFaults, e.replica.runReleases, e.watchHolds, e.listHolds,
+		e.runDiary, e.runClockChecks, e.runControl, e.runTakingBack, e.runCuts, e.runHeadroom, e.followFaults, e.replica.runReleases, e.watchHolds, e.listHolds,
 	} {
 		e.work.Go(func() { run(ctx) })
 	}

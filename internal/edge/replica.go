@@ -9,7 +9,6 @@ import (
 	"slices"
 	"sync"
 	"sync/atomic"
-	"time"
 
 	"github.com/windsnap/windsnap/internal/base/chans"
 	"github.com/windsnap/windsnap/internal/edge/log"
@@ -125,8 +124,8 @@ func (r *replica) Apply(index uint64, data []byte) {
 	r.mu.Lock()
 	r.State.Incarnation = cmp.Or(e.Incarnation, r.State.Incarnation)
 	changes := r.apply(index, &e.Command)
-	if isLive := r.unsynced.hurry != nil; isLive && e.Relay != nil && r.hqClock.time == 0 {
-		r.hqClock = hqClock{e.Relay.At, time.Now()}
+	if isLive := r.unsynced.hurry != nil; isLive && e.Relay != nil {
+		r.hqClock.take(e.Relay.At)
 	}
 	r.Records.Apply(e.Records)
 	r.config.Store(r.State.Config)

@@ -197,7 +197,7 @@ func (c *channel) qualify(feed *series.Feed, stretch *series.Stretch) {
 	if stops := c.unsureStops(); stops != nil {
 		stretch.Caveats = append(stretch.Caveats, feed.Unreported(stops, stretch.Span)...).Joined()
 	}
-	c.creditAdmins(stretch)
+	c.weighOffsets(stretch)
 }
 
 // outOfReach says of open holes that their samples may be on edges that this one can't reach: if it has no

@@ -181,11 +181,7 @@ func (c *channel) readOwn(ctx context.Context, had *found, span sample.Span, hea
 	noteWeight(ctx, had.Entries)
 	var stretch series.Stretch
 	sched.Do(ctx, func() { stretch = c.rates.Read(had.Entries, c.shape, span, heard) })
-	if len(stretch.Caveats) > 0 {
-		c.lock()
-		c.creditAdmins(&stretch)
-		c.unlock()
-	}
+	c.weighOffsets(&stretch)
 	c.lock()
 	stops := c.unsureStops()
 	c.unlock()

@@ -3,7 +3,6 @@ package source
 import (
 	"cmp"
 	"context"
-	"maps"
 	"slices"
 	"sync"
 	"time"
@@ -133,12 +132,11 @@ func (s *Stages) runRedating(ctx context.Context) {
 		case <-ticks:
 		case <-s.lookDue:
 		}
-		var clocks map[int][]records.Clock
 		var listed, undated []state.Undated
 		var past []state.PastBacklog
 		s.Ledger.Read(func(farm *state.State) {
-			clocks, listed, undated = maps.Clone(farm.Clocks), farm.Undated, farm.Unproved(sample.Now())
-			past = farm.PastBacklogs
+			s.offsets.Store(offsetsOf(farm))
+			listed, undated, past = farm.Undated, farm.Unproved(sample.Now()), farm.PastBacklogs
 		})
 		led, unread := s.Ledger.Led(), s.Backlogs.Unread()
 		s.mu.Lock()
@@ -148,7 +146,7 @@ func (s *Stages) runRedating(ctx context.Context) {
 		}
 		var due []dueLook
 		for l := range s.each {
-			l.dates.noteClocks(clocks[l.turbine], now)
+			l.dates.noteClocks(s.offsets.Load().clocks[l.turbine], now)
 			if now-l.dates.searchedAt > searchKeptFor {
 				l.dates.searches = nil
 			}

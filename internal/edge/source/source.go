@@ -65,6 +65,7 @@ type host struct {
 	backlogsEnd                           *time.Timer  // It signals reportDue.
 	reports                               atomic.Int64 // How many have begun.
 	takers                                takerWatch
+	offsets                               atomic.Pointer[offsets] // As last seen.
 }
 
 // Stages is one edge's source stages. It is safe for concurrent use.
