@@ -74,6 +74,8 @@ type reading struct {
 	behindBirth, firstCame sample.Time
 	// readAt has the times at which the network saw an edge read the last byte of a write of its field message.
 	readAt []sample.Time
+	// takenUp is when an edge came to it, if its gateway has gone without an answer.
+	takenUp sample.Time
 }
 
 func (x *reading) kept() bool { return x.acked != 0 || x.shown }

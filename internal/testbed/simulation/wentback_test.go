@@ -35,7 +35,7 @@ func (s *sensor) wentBackFrom(by sample.Time) (spans sample.Spans) {
 			if x.stamp < newest-clockTolerance {
 				flushed = x.acked
 			}
-			spans = spans.Add(sample.Span{From: min(live, x.taken) - clockTolerance, To: cmp.Or(x.acked, x.abandoned, never) + clockTolerance})
+			spans = spans.Add(sample.Span{From: min(live, x.taken) - clockTolerance, To: cmp.Or(x.acked, max(x.abandoned, x.takenUp), never) + clockTolerance})
 		case x.sent <= flushed && len(x.readAt) > 0 && x.stamp < x.readAt[0]-clockTolerance: // The farm can't tell that from the same clock's running on.
 			spans = spans.Add(sample.Span{From: x.taken, To: x.readAt[0] + clockTolerance})
 		case i > 0 && x.follows(sent[i-1]) && x.isPrompt():
@@ -70,7 +70,7 @@ func (g *gateway) readFirstComings(edge *machine) {
 	g.run.sent.mu.Lock()
 	for _, s := range slices.Concat(g.kinds...) {
 		for _, x := range s.readings {
-			if (x.behindBirth != 0 || x.mayHaveLainUnread()) && x.firstCame == 0 {
+			if (x.behindBirth != 0 || x.mayHaveLainUnread()) && x.firstCame == 0 || x.wasLeftUnanswered() && x.takenUp == 0 {
 				asked, query.Kinds = append(asked, x), query.Kinds.Or(sample.KindsOf(s.kind.ID))
 				query.Span = query.Span.Hull(instant(x.stamp)).Hull(instant(x.taken))
 			}
@@ -99,8 +99,23 @@ func (g *gateway) readFirstComings(edge *machine) {
 		}
 	}
 	g.run.sent.note(asked, func(x *reading) {
-		x.firstCame = x.lastReadBy(first[stamped{x.sensor.kind.ID, x.sensor.Sensor, x.stamp}])
+		x.noteLogged(first[stamped{x.sensor.kind.ID, x.sensor.Sensor, x.stamp}])
 	})
+}
+
+// noteLogged takes its first arrival in the logs, or zero. An edge takes up the messages of one read in turn, which may take it a moment.
+func (x *reading) noteLogged(arrived sample.Time) {
+	if x.behindBirth != 0 || x.mayHaveLainUnread() {
+		x.firstCame = x.lastReadBy(arrived)
+	}
+	if x.wasLeftUnanswered() {
+		x.takenUp = min(arrived, x.lastReadBy(arrived)+second/2)
+	}
+}
+
+// wasLeftUnanswered reports whether an edge has read it, and its gateway has gone without an answer.
+func (x *reading) wasLeftUnanswered() bool {
+	return x.acked == 0 && x.abandoned != 0 && len(x.readAt) > 0
 }
 
 // lastReadBy returns when an edge had last read a write of its message, by some time. If none had yet, it returns its sending.
@@ -198,6 +213,25 @@ func TestChecksLetADoubtRunOnOnlyThroughWhatCameLateStraightAfter(t *testing.T) 
 			{sensor: s, taken: c.sent * second, stamp: c.sent * second, sent: c.sent * second, readAt: []sample.Time{c.read * second}},
 		}
 		if c.isRight != s.wentBackFrom(minute).Meets(instant(c.gap*second)) {
+			t.Errorf("the checks are wrong about %+v", c)
+		}
+	}
+}
+
+// Old samples are sent at 40 s, and their gateway dies at once. A starved edge may come to them only afterwards.
+func TestChecksLetADoubtRunToTheArrivalOfWhatADeadGatewaySent(t *testing.T) {
+	for _, c := range []struct {
+		read, logged, gap sample.Time
+		isRight           bool
+	}{
+		{40_001, 40_011, 42_011, true}, {40_001, 40_011, 42_012, false}, {43_000, 43_000, 45_000, true},
+		{43_000, 0, 42_004, false}, {40_001, 43_000, 43_000, false},
+	} {
+		s := &sensor{gateway: new(gateway)}
+		old := &reading{sensor: s, taken: 20 * second, stamp: 20 * second, sent: 40 * second, abandoned: 40_003 * milli, readAt: []sample.Time{c.read * milli}}
+		old.noteLogged(c.logged * milli)
+		s.readings = []*reading{{sensor: s, taken: 35 * second, stamp: 35 * second, sent: 35 * second}, old}
+		if c.isRight != s.wentBackFrom(minute).Meets(instant(c.gap*milli)) {
 			t.Errorf("the checks are wrong about %+v", c)
 		}
 	}
