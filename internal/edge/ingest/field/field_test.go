@@ -35,6 +35,7 @@ type site struct {
 	farm  *ingesttest.Log
 	edges [3]*field.Inputs
 	edge  int
+	leg   string // If it is a twin.
 	who   trust.Identity
 	start sample.Time
 }
@@ -56,6 +57,7 @@ func (s *site) try(readings ...reading) error {
 	if err != nil {
 		return err
 	}
+	w.OnLeg(s.leg)
 	for i, r := range readings {
 		w.Add(i, w.Turbine(i, []byte("T1")), []byte(s.farm.Catalog().Kinds[r.kind].Name), r.Reading)
 	}

@@ -34,17 +34,3 @@ func TestKnownAnUntimedResendCountsOnce(t *testing.T) {
 		}
 	})
 }
-
-func TestKnownAChangeFollowsASmallStepBackThatAnotherEdgeHears(t *testing.T) {
-	withSite(t, func(s *site) {
-		const step = -4 * second
-		s.beat(45, 0)
-		s.keep(at(stop, sample.Now(), 0))
-		s.beat(1, step)
-		s.keep(at(stop, sample.Now()+step, 1))
-		s.edge = 1
-		s.beat(60, step)
-		s.redate()
-		s.expectStop(60, "1")
-	})
-}

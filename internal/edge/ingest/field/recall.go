@@ -1,7 +1,6 @@
 package field
 
 import (
-	"cmp"
 	"context"
 	"slices"
 
@@ -25,7 +24,7 @@ func (t *turbine) recall(w *Write, p *Part, o *origin) {
 	if len(kinds) == 0 {
 		return
 	}
-	asksOrder := !pulse.wentBack && !w.declared.IsTwin // A twin's leg may lag behind the other.
+	asksOrder := !pulse.wentBack
 
 	t.mu.Unlock()
 	ctx, cancel := context.WithTimeout(context.Background(), lookPatience)
@@ -34,16 +33,14 @@ func (t *turbine) recall(w *Write, p *Part, o *origin) {
 		return t.sink.Gather(ctx, log.Query{Turbine: t.id, Kinds: sample.KindsOf(kinds...), Span: span, Arrived: arrived})
 	}
 	lately := look(sample.Span{From: since - dating.StepProvedWithin, To: w.Arrived}, true)
-	var prompt, latest sample.Span // The last heartbeats to come on time before these, and the last of all.
-	for _, latest = range series.PromptBeats(lately, kinds[0], o.Origin) {
-		if latest.From < since-1 {
-			prompt = latest
-		}
+	beats := series.LoggedBeats(lately, kinds[0], o.Origin, w.leg, lag)
+	began, wentBack := replay(beats, since, lag)
+	if w.declared.IsTwin && (w.leg == 0 || areOfTwoLegs(beats)) { // One may lag behind the other.
+		wentBack = false
 	}
-	stamps := sample.Span{From: since - lag, To: w.Arrived - lag}
-	wentBack := asksOrder && prompt.Len() >= series.AliveGap && stamps.To < prompt.To-tolerance && latest.To < since+series.AliveGap
-	if wentBack && lag <= dating.FarBack { // They may be the backlog of a pause.
-		wentBack = series.PromptBeats(look(sample.Span{From: stamps.From - longestFlush, To: stamps.To + longestFlush}, false), kinds[0], o.Origin).Covers(stamps)
+	if first := began - lag; wentBack && asksOrder && lag <= dating.FarBack { // They may be the backlog of a pause.
+		had := look(sample.Span{From: first - longestFlush, To: first + longestFlush}, false)
+		wentBack = series.PromptBeats(had, kinds[0], o.Origin).Covers(instant(first))
 	}
 	t.mu.Lock()
 
@@ -51,7 +48,13 @@ func (t *turbine) recall(w *Write, p *Part, o *origin) {
 		return
 	}
 	pulse.wentBack = pulse.wentBack || wentBack
-	stepped := min(since, cmp.Or(prompt.To, since)) - series.AliveGap // Until they are steady, those after it may count at their arrival.
+	stepped := began
+	for _, b := range beats {
+		if b.Arrived < began {
+			stepped = b.Arrived
+		}
+	}
+	stepped -= series.AliveGap
 	for _, kind := range kinds {
 		series.EachChange(lately, kind, func(r *series.Reading, arrived sample.Time) {
 			isIts := r.Gateway == o.Gateway && (o.Source == 0 || r.Source == o.Source)
@@ -60,4 +63,39 @@ func (t *turbine) recall(w *Write, p *Part, o *origin) {
 			}
 		})
 	}
+}
+
+// replay hears logged heartbeats as one edge would have. It returns when they began to have a lag that they have kept here since some time, and whether they went back then.
+func replay(beats []series.Beats, since, lag sample.Time) (began sample.Time, wentBack bool) {
+	const deepestResend = series.AliveGap + tolerance
+	var heard pulse
+	for i, b := range beats {
+		was := heard
+		heard.hear(b.Stamps, b.Arrived)
+		if heard.since == was.since || !heard.wentBack {
+			continue
+		}
+		// A gateway that changes edges sends again what the last has not answered.
+		isResent := func(old series.Beats) bool { return old.Taker != b.Taker && old.Stamps.Has(b.Stamps.To) }
+		heard.wentBack = was.newest-b.Stamps.To > deepestResend || !slices.ContainsFunc(beats[:i], isResent)
+	}
+	if heard.since == 0 || heard.since > since+sample.Second || !dating.OnTime(heard.lag, lag) {
+		return since, false
+	}
+	return heard.since, heard.wentBack
+}
+
+// areOfTwoLegs reports whether two edges have had one heartbeat on time, as when a twin's legs share a name.
+func areOfTwoLegs(beats []series.Beats) bool {
+	takers := map[sample.Time]uint64{}
+	for _, b := range beats {
+		if !dating.OnTime(b.Arrived-b.Stamps.To, 0) {
+			continue
+		}
+		if other, isHad := takers[b.Stamps.To]; isHad && other != b.Taker {
+			return true
+		}
+		takers[b.Stamps.To] = b.Taker
+	}
+	return false
 }

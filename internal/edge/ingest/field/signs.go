@@ -306,8 +306,8 @@ func (s *signer) appendUnsampled(entries []log.Entry, o *origin, traits lastvalu
 		if isNews := run.To < s.w.Came || o.tellsAll(run); isNews || traits == 0 {
 			e := log.Entry{Turbine: s.id, Form: log.Field, Arrived: s.w.Arrived, Span: run}
 			sign := series.SignOfLife(o.Origin, traits, run)
-			if s.w.declared.IsTwin && traits == 0 {
-				sign.SetBeat(s.w.voices[s.id][o.Source].newest)
+			if traits == 0 {
+				sign = series.SignOfBeat(o.Origin, run, s.w.voices[s.id][o.Source].newest, s.w.leg)
 			}
 			addSign(&e, sample.KindsOf(s.onChange...), sign)
 			entries = append(entries, e)

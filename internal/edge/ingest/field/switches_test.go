@@ -17,6 +17,7 @@ func (s *site) say(readings map[string]field.Reading) {
 	if err != nil {
 		s.Fatal(err)
 	}
+	w.OnLeg(s.leg)
 	for name, r := range readings {
 		w.Add(0, w.Turbine(0, []byte("T1")), []byte(name), r)
 	}
