@@ -6,6 +6,7 @@ import (
 	"sync"
 
 	"github.com/windsnap/windsnap/internal/edge/log"
+	"github.com/windsnap/windsnap/internal/edge/route"
 	"github.com/windsnap/windsnap/internal/edge/series"
 	"github.com/windsnap/windsnap/internal/sample"
 )
@@ -86,11 +87,12 @@ func (k *Keeper) holdTwin(e *log.Entry, h *held) {
 		k.logAndCopy(withID(k.withCopiedLifeUnheard(f, table, e, h.patience), e), h, nil)
 		return
 	}
-	rest, awaited, differs := withoutRepeats(e, k.near(f, e))
+	isRounded := f.isRounded(table, e)
+	rest, awaited, differs := withoutRepeats(e, k.near(f, e), isRounded)
 	var old log.Found
 	if rest != nil {
 		if old = k.oldCopies(&f.others, table, rest, h.primary); k.recall(f, old, h) {
-			rest, awaited, differs = withoutRepeats(e, k.near(f, e))
+			rest, awaited, differs = withoutRepeats(e, k.near(f, e), isRounded)
 		}
 	}
 	if rest != nil {
@@ -162,13 +164,33 @@ func (k *Keeper) near(f *firsts, e *log.Entry) (near []first) {
 	return slices.DeleteFunc(near, func(one first) bool { return one.held.abandoned })
 }
 
+// isRounded reports whether an entry has a fast kind, and times that are rounded to seconds. An exact one may be a whole second too, but the one before is not.
+func (f *firsts) isRounded(table *route.Table, e *log.Entry) bool {
+	for kind := range e.FieldSections {
+		if table == nil || int(kind) >= len(table.Catalog.Kinds) || !table.Shape(sample.Group{Turbine: e.Turbine, Kind: kind}).SharesSeconds() {
+			continue
+		}
+		if !series.HasWholeSeconds(e) {
+			return false
+		}
+		for _, one := range slices.Backward(f.logged) {
+			if one.span.To < e.Span.To && one.entry.Kinds.Has(kind) {
+				return series.HasWholeSeconds(one.entry)
+			}
+		}
+		return true
+	}
+	return false
+}
+
 // withoutRepeats returns what is new in an entry, or nil, and the entries that have the rest.
-func withoutRepeats(e *log.Entry, near []first) (rest *log.Entry, having []*held, differs bool) {
+// With rounded times all is left, since only their count shows that some are missing.
+func withoutRepeats(e *log.Entry, near []first, isRounded bool) (rest *log.Entry, having []*held, differs bool) {
 	if len(near) == 0 {
 		return e, nil, false
 	}
 	// An entry's span commonly meets those of its neighbours, since each sensor has its own times.
-	if len(near) == 1 || !slices.ContainsFunc(near, func(one first) bool { return one.mayDiffer }) {
+	if !isRounded && (len(near) == 1 || !slices.ContainsFunc(near, func(one first) bool { return one.mayDiffer })) {
 		if i := slices.IndexFunc(near, func(one first) bool { return series.Repeats(e, one.entry) }); i >= 0 {
 			return nil, []*held{near[i].held}, false
 		}
@@ -176,6 +198,9 @@ func withoutRepeats(e *log.Entry, near []first) (rest *log.Entry, having []*held
 	earlier := make([]*log.Entry, len(near))
 	for i, one := range near {
 		earlier[i] = one.entry
+	}
+	if isRounded {
+		return series.WithLaggingMarked(e, earlier), nil, true
 	}
 	rest, used, differs := series.WithoutRepeats(e, earlier)
 	for _, i := range used {

@@ -100,3 +100,23 @@ func TestATwinsArrivalsAreKeptInOrderButDoNotFollowAFastEdge(t *testing.T) {
 		}
 	}
 }
+
+// A sensor of 10 Hz stands still, and each leg sends each sample by itself.
+func TestATwinsSteadySamplesAreAllLoggedOnlyIfTheirTimesAreRounded(t *testing.T) {
+	for grain, want := range map[sample.Time]int{sample.Second: 40, 100 * sample.Millisecond: 20} {
+		story(t, func(f *farm) {
+			origin := sample.Now()/sample.Second*sample.Second - 5*sample.Second
+			f.keepTwin(sample.Now(), "a", []series.Reading{{Time: origin - grain, Value: 7}})
+			for n := range sample.Time(20) {
+				for leg, taker := range []string{"a", "c"} {
+					r := series.Reading{Time: origin + n*100*sample.Millisecond/grain*grain, Value: 7}
+					r.SetLeg(series.LegOf(uint32(leg)))
+					f.keepTwin(sample.Now(), taker, []series.Reading{r})
+				}
+			}
+			if got := f.samplesOn("a") - 1; got != want {
+				t.Errorf("with times in steps of %v s, the primary has logged %d samples, want %d", grain.Seconds(), got, want)
+			}
+		})
+	}
+}

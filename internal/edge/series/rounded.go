@@ -30,9 +30,11 @@ const (
 	isNoSequel // Only that is known of its leg.
 )
 
+func sharesSeconds(period sample.Time) bool { return period != 0 && period <= sample.Second/2 }
+
 // perSecond returns how many samples fill a rounded time, or zero if they are too few to share one.
 func (s *sensor) perSecond() int {
-	if s.period == 0 || s.period > sample.Second/2 {
+	if !sharesSeconds(s.period) {
 		return 0
 	}
 	return int((sample.Second + s.period*99/100) / s.period)
@@ -108,7 +110,7 @@ func (s *sensor) count(all []logged) []verdict {
 	for leg, places := range legs {
 		var start []logged
 		sent := sentBy[leg]
-		if first := all[legs[0][0]]; !sent[0].opens && !repeats(first, sent[0]) { // A primary logs a time's first sample only once. See WithoutRepeats.
+		if first := all[legs[0][0]]; !sent[0].opens && !repeats(first, sent[0]) { // A primary may have logged a time's first sample only once. See WithoutRepeats.
 			start = []logged{first}
 		}
 		var counted []verdict

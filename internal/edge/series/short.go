@@ -17,9 +17,7 @@ func (s *sensor) endsShortSecond(i int) bool {
 	}
 	full := int(sample.Second / s.period)
 	count, first := s.countAt(i, full)
-	// A twin's primary logs a steady value only once in a second. See WithoutRepeats.
-	mayBeThinned := last.hasLeg() && (first == i || first > 0 && s.kept[first].says() == s.kept[first-1].says())
-	if count >= full-1 || mayBeThinned {
+	if count >= full-1 {
 		return false
 	}
 	var recent []int

@@ -44,3 +44,17 @@ func TestARoundedSecondThatLacksSamplesEndsInAHole(t *testing.T) {
 		})
 	}
 }
+
+// The next second overtakes all of one but its first sample.
+func TestTheOvertakenRestOfATwinsSteadySecondLiesInAHole(t *testing.T) {
+	s := story{shape: tenHertz}
+	for n := range sample.Time(120) {
+		r := says(n/10*second, float64(n))
+		if r.SetLeg(LegOf(1)); n <= 100 || n >= 110 {
+			s.send(n*100*ms+10*ms, r)
+		}
+	}
+	if len(s.read(between(10*second-1, 11*second)).Holes) == 0 {
+		t.Error("most of a second is missing, and leaves no hole")
+	}
+}

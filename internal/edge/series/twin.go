@@ -64,6 +64,28 @@ func WithoutRepeats(e *log.Entry, earlier []*log.Entry) (rest *log.Entry, used [
 	return rest, own.used, false
 }
 
+// HasWholeSeconds reports whether all of an entry's samples have such times.
+func HasWholeSeconds(e *log.Entry) bool {
+	for _, section := range e.FieldSections {
+		for in := openBody(log.SectionBody(section)); in.next(); {
+			if in.Mode == Timed && !in.MayBeRounded() {
+				return false
+			}
+		}
+	}
+	return true
+}
+
+// SharesSeconds reports whether a kind's sensors have several samples in each.
+func (s Shape) SharesSeconds() bool { return !s.OnChange && sharesSeconds(s.Period) }
+
+// WithLaggingMarked is for an entry that is logged whole, since its times are rounded.
+func WithLaggingMarked(e *log.Entry, earlier []*log.Entry) *log.Entry {
+	own := sieves.Get().(*sieve)
+	defer sieves.Put(own)
+	return own.markLagging(e, earlier)
+}
+
 // WithCopiesUnheard is WithoutRepeats for an entry that must be logged whole. What that would take out is marked, and shows no life.
 func WithCopiesUnheard(e *log.Entry, earlier []*log.Entry) *log.Entry {
 	rest, used, _ := WithoutRepeats(e, earlier)
