@@ -67,8 +67,7 @@ func Periodic(samples []Sample, period sample.Time, fresh Fresh, terms Terms) Co
 		return &pieces[pieceOf[i]]
 	})
 	course.dateResends(samples, originals, fresh, settled)
-	keepBirthsWithTheirSamples(samples, settled)
-	keepSamplesWithTheirBirths(samples, settled)
+	keepBirthsWithCopies(samples, settled)
 	return course
 }
 
