@@ -34,3 +34,17 @@ func TestKnownAnUntimedResendCountsOnce(t *testing.T) {
 		}
 	})
 }
+
+// A sensor fails from 5 s to 15 s, while its gateway is cut off. That has no signs of life, and takes 3 s for each message of its backlog.
+// A live failure from 21 s to 24 s is the same input.
+func TestKnownAFailureInASlowBacklogLeavesTheValueUnsure(t *testing.T) {
+	withSite(t, func(s *site) {
+		s.keep(s.report(0))
+		s.until(21)
+		s.keep(s.report(sample.Bad))
+		s.until(24)
+		s.keep(s.report(0))
+		s.until(30)
+		s.expectQuality(map[sample.Time]string{10: "good order_unknown"})
+	})
+}
