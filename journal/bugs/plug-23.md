@@ -26,5 +26,6 @@ The farm gets the same bytes at the same times, since `seq` has 8 bits. "fixed, 
 | Mark each value as unsure after a move with no birth | A bridge's full queue can drop 256 with no move, so the mark would have to be on every relayed value, always |
 | MQTT's packet identifiers | A bridge may choose any, and all its nodes share them |
 | A declaration of the node's highest rate | No site can promise that a trip brings no burst |
+| Mark values only after a move whose stamps leave a hole | A burst of 256 needs no more time than the node's usual pause, and longer holes are caught already |
 
 **A reader's verdict: not ended.** The input is the same, but the farm shows the old value as known, which is true in only one world.

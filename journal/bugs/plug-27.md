@@ -28,4 +28,10 @@ It showed a worse case: a change that came after the step and before the next he
 
 **Its cost.** One write waits for up to two looks in the logs, of 0.5 s in all, each time that such a gateway's heartbeats settle at a lag of over 2 s.
 
-**Left.** Across a move, a step of 2 to 5 s is not told from late heartbeats that counted at their arrival, nor is a twin's from a leg that lags. Those changes stay `order_unknown`, and can miss their alerts: `TestKnownAChangeFollowsASmallStepBackThatAnotherEdgeHears`.
+**A fourth fix** replaced the third's test for going back. That went by the spans of signs of life, in which a late heartbeat may count at its arrival. So across a move it missed a step of 2 to 5 s, and it left out twins, whose legs may lag.
+Each heartbeat's sign now has its source's time, as a twin's had, and a twin's has its leg too. The new edge hears the logged ones again, by the code that hears live ones (`replay`).
+`TestAChangeFollowsASmallStepBackThatAnotherEdgeHears` was the expected failure, and now has 20 stories. `TestHeartbeatsThatComeAgainAtAnotherEdgeAreNoStepBack` has three that look alike.
+
+**Its cost.** About 6 bytes more for each heartbeat and report-on-change kind. An edge of 0.6.0 logs no such times, so a step is not proved across a move from one.
+
+**The limit.** If the first heartbeat at the new edge has just the time of one at the old, and goes back by under 5 s, it is taken for a resend, which a move commonly brings. That needs a step of whole beats between the last heartbeat and the move, and is [clock-11](clock-11.md)'s kind: the change is marked.

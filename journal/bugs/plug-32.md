@@ -20,4 +20,6 @@ The same mistake was there for a failure whose next write has a later change tha
 
 **Cost.** With no signs of life, a live failure of under 2 s gets that mark too. A heartbeat avoids it.
 
-**The limit.** A backlog that is so slow that a failure and its return arrive over 2 s apart is the input of a live source. The record calls their times `estimated`, which allows for the gateway's delay. An independent reader holds that it is not ended, since a failed value passes for good. It has no expected failure.
+**The limit.** A backlog that is so slow that a failure and its return arrive over 2 s apart is the input of a live source. The record calls their times `estimated`, which allows for the gateway's delay. An independent reader holds that it is not ended, since a failed value passes for good. `TestKnownAFailureInASlowBacklogLeavesTheValueUnsure` is the expected failure, and "a live return" of the test above is the other world.
+
+**Weighed, and not built:** to take other sensors' old changes, just before or after, as proof of a backlog. A poll repeats old times too, and an edge that has just got the gateway can't tell those from new ones. It would mark live failures' good stretches for days back, and still miss a backlog of one sensor.

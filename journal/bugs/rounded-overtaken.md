@@ -17,6 +17,11 @@ A steady value is kept once, so the count adds its leg's repeats.
 
 **Cost.** A gateway that truly loses two samples of a second now has alerts wait 0.5 s, and stay provisional for a minute, as with milliseconds.
 
-**Left.** One sample too few is what jitter gives. A twin's primary logs a steady value only once, so a twin's second that begins with the last one's value, or has only one, is not counted: `TestKnownTheOvertakenRestOfATwinsSteadySecondLiesInAHole`.
+**A second fix.** A twin's primary logged a steady value only once in a second, so a second that began steady could not be counted. It now logs all of an entry whose times are rounded, as it did once a value had changed (`isRounded` in `keep/twins.go`).
+An exact time can be a whole second too, so the kind's entry before must be like it. Otherwise a tenth of an exact twin's copies would be logged.
 
-**Tests.** `TestARoundedSecondThatLacksSamplesEndsInAHole`, and `TestAnAlertNamesTheOvertakenRestOfARoundedSecond`, which was an expected failure.
+**Its cost.** Such a twin's steady messages are logged from both legs. Where an earlier release has thinned them, or an entry has exact times too, a steady second among changing ones gets a needless hole.
+
+**The limit.** One sample too few is what jitter gives.
+
+**Tests.** `TestARoundedSecondThatLacksSamplesEndsInAHole` and `TestATwinsSteadySamplesAreAllLoggedOnlyIfTheirTimesAreRounded`. `TestAnAlertNamesTheOvertakenRestOfARoundedSecond` and `TestTheOvertakenRestOfATwinsSteadySecondLiesInAHole` were expected failures.

@@ -14,3 +14,5 @@
 
 **The reverse** showed later in 91000331, in two of five orders. The birth was on time and moved, and the backlog's copy stayed behind, unverified, just beyond the first run's end. An unverified sample that comes after an equal birth now goes with it, unless the birth has its own already: `TestASampleIsOfTheRunOfItsBirth`.
 A steady sensor's first run can so lose one sample that equals the birth, as in [K2](K2.md). Its unverified neighbours are not moved.
+
+**One pairing** has since replaced the two passes. It lists each birth's copies once, and then moves whichever side is in doubt. The second pass had gone through all samples for each birth that had moved.

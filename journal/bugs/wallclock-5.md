@@ -18,9 +18,16 @@ After a blackout, a source that is no further ahead than that is not proved fast
 
 **Its cost.** A gateway that turned fast during a blackout waits up to 6 s. If headquarters' clock is ahead just then, one that is less far ahead gets no offset until the edges restart.
 
-**Still open** if headquarters can't be reached in those 6 s. Samples are then dated that much early, and the story shows it as `unlinked`. What has no time of its own is dated by the slow clocks in any case.
+**A third fix.** That wait decided whether a record was true. If headquarters came later, samples were dated early and called `estimated`, which allows for only 2 s.
+An edge that goes on without headquarters' time, or against it, now notes that in the ledger, and any edge ends the note once its clock agrees. Up to then, samples are `unverified` if their offset was set meanwhile (`source/measured.go`), and so are their alerts.
+The wait now only saves that mark. `TestOffsetsAreUnverifiedUntilHeadquartersHasCheckedTheEdgesClocks` plays the other world, in which the gateway has turned fast. On real processes, the story's two early alerts and their records have the mark.
+
+**Its cost.** A gateway that truly turned fast in a blackout is `unverified` until the link is up, or for as long as headquarters' clock is wrong. The mark is not taken back: a clock that was slewed right looks as if it had always been.
+
+**Still open.** Those samples and alerts stay that much early, and the story shows it as `unlinked`. Where they come to lie on the outage's backlog, the two runs are merged. What has no time of its own is dated by the slow clocks in any case.
 
 | Not built | Why not |
 |---|---|
 | Prove no source fast until the link is up | A gateway that has truly turned fast gives the same input, and would be misdated instead |
 | Move the samples back when the edges' clocks step forward | That is the evidence that parts the two. But a move goes by arrivals, which the slow clocks have stamped, so it needs those mended too |
+| Mark the entries in the log | A look works out each mark again, and would drop this one. It would also miss the backlog that the look moves |
