@@ -131,11 +131,12 @@ func (s *Stages) answerPull(ctx context.Context, request pullRequest) (pullReply
 	}
 	piece := records.Piece{Group: request.Group, Span: request.Span, Gaps: taken.Gaps}
 	c.dropPlainSilences(&piece)
+	read := func(near sample.Span) series.Stretch { return c.read(ctx, near, false) }
+	c.reopenLeaps(&piece, taken.Runs, read)
 	var causes []cause
 	if piece.HasGaps() {
 		causes = []cause{c.undatedIn(ctx, &piece), c.leaptIn(ctx, &piece), c.takenApart(ctx, &piece), c.brokenOff()}
 	}
-	read := func(near sample.Span) series.Stretch { return c.read(ctx, near, false) }
 	piece.Gaps = append(piece.Gaps, c.neighbourNotes(piece.Span, taken.Runs, read)...)
 	encode := func() { piece.Data = codec.Encode(taken.Runs) }
 	switch {

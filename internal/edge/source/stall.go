@@ -7,6 +7,7 @@ import (
 
 	"github.com/windsnap/windsnap/internal/edge/dating"
 	"github.com/windsnap/windsnap/internal/edge/log"
+	"github.com/windsnap/windsnap/internal/edge/series"
 	"github.com/windsnap/windsnap/internal/edge/state"
 	"github.com/windsnap/windsnap/internal/sample"
 	"github.com/windsnap/windsnap/internal/snapshot/records"
@@ -25,6 +26,32 @@ func (c *channel) leaptIn(ctx context.Context, piece *records.Piece) cause {
 		}
 	}
 	return leapt
+}
+
+// reopenLeaps lists as a gap what is left of a leap, while its backlog moves into it step by step. A void spans all of its entries,
+// so the leap may pass for emptied, and headquarters would find a silence there that no cause is held against.
+func (c *channel) reopenLeaps(piece *records.Piece, runs []byte, read func(sample.Span) series.Stretch) {
+	if c.shape.OnChange || !slices.ContainsFunc(piece.Gaps, func(g records.Gap) bool { return g.Reason == records.Moved }) {
+		return
+	}
+	var leaps sample.Spans
+	c.Ledger.Read(func(farm *state.State) {
+		for _, u := range farm.Undated {
+			if u.Group.Turbine == c.turbine && u.Leapt.Has(c.group.Kind) {
+				leaps = leaps.Add(u.Hole)
+			}
+		}
+	})
+	for _, filled := range piece.Filled() {
+		for _, leap := range leaps.Clip(filled) {
+			for _, hole := range read(leap).Holes {
+				span := hole.Span.Clip(leap)
+				if hole.Reason == records.SourceSilent && span.Len() > dating.Tolerance && len(clip(&series.Stretch{Runs: runs}, span)) == 0 {
+					piece.Gaps = append(piece.Gaps, records.Gap{Span: span, Reason: records.SourceSilent, Open: true})
+				}
+			}
+		}
+	}
 }
 
 // onTimeThrough returns where a leap may begin. A doubt begins with any gap, and outlasts an outage that soon follows.
