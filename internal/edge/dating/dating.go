@@ -16,7 +16,8 @@ const (
 	steadyWithin, liveAfter = 500 * sample.Millisecond, 10 * sample.Second
 	// A step back gets a first answer after likelyAfter. Stamps with no break get another offset
 	// only after sureAfter, since a backlog that drains slowly looks live for a while.
-	likelyAfter, sureAfter = 2 * sample.Second, 30 * sample.Second
+	// Flushes that are 2 s apart must do, whichever of them jitter has delayed.
+	likelyAfter, sureAfter = 1950 * sample.Millisecond, 30 * sample.Second
 	// A live source that is later than FarBack, and two of its steps, has a slow clock.
 	FarBack = 10 * sample.Minute
 	// doubtful is the offset of stamps that are kept, though the error that their clock had would explain them as well. It has them shown as estimated.

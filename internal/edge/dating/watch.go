@@ -177,8 +177,8 @@ func (d *doubt) add(s Sent, step, now sample.Time) {
 		return
 	}
 	slot := steadyWithin
-	if now-d.began > 2*likelyAfter {
-		slot = likelyAfter
+	if now-d.began > 2*Tolerance {
+		slot = Tolerance
 	}
 	joins := func(had *Sent) bool { return had.Arrived/slot == s.Arrived/slot && had.absorb(s, step) }
 	switch n := len(d.sent); {
