@@ -6,8 +6,6 @@ With "No wrong answer", what is left concerns only tests, cost or reach. Open on
 
 | Bug | What goes wrong | State |
 |---|---|---|
-| [starved-not-dated](starved-not-dated.md) | a dying gateway's last seconds were `not_dated` on starved edges | Open |
-| [seed-911437009](seed-911437009.md) | a fast clock's leap in a backlog is called a silence for a while | Open |
 | [seed-24437014](seed-24437014.md) | a switch's span stays `edges_away` though every edge is back | Open |
 | [seed-978437100](seed-978437100.md) | near a long backlog's end, a gap changes to `not_arrived` | Open |
 | [seed-243707](seed-243707.md) | an alert comes 0.6 s late, with one disk full and another put back | Open |
@@ -52,7 +50,6 @@ With "No wrong answer", what is left concerns only tests, cost or reach. Open on
 | [outside-6](outside-6.md) | one turbine with many alerts took all the states offline | Mended in part |
 | [plug-21](plug-21.md) | with fixed aliases, a bridge's move gives samples to the wrong sensor | Mended in part |
 | [plug-23](plug-23.md) | with no rebirth, one edge's restart leaves steady switches unknown for good | Mended in part |
-| [plug-27](plug-27.md) | a change in the same write as a step back leaves the old value with no mark | Mended in part |
 | [plug-29](plug-29.md) | a Sparkplug clock that is put right just after the first birth loses data | Mended in part |
 | [plug-32](plug-32.md) | a failure in a backlog shrinks to an instant, with no mark | Mended in part |
 | [sec-2](sec-2.md) | an admin whom a disk image revived could keep their access | Mended in part |
@@ -63,10 +60,8 @@ With "No wrong answer", what is left concerns only tests, cost or reach. Open on
 | [wallclock-1](wallclock-1.md) | once the edges' clocks are put right, the Go client's turbines raise nothing | Mended in part |
 | [wallclock-2](wallclock-2.md) | an edge's clock is set back, and its gateways' alerts are withdrawn | Mended in part |
 | [wallclock-3](wallclock-3.md) | an edge whose clock is ahead makes its field gateways silent | Mended in part |
-| [seed-63100032](seed-63100032.md) | an alert is late if a clock steps back as an edge restarts | Mended in part |
 | [seed-91001610](seed-91001610.md) | alerts resume just late after a blackout in which two edges have failed | Mended in part |
 | [twin-old-copy](twin-old-copy.md) | a twin's old copies hide a silence | Mended in part |
-| [rounded-overtaken](rounded-overtaken.md) | the rest of a rounded second leaves no hole if the next overtakes it | Mended in part |
 | [lever-poll](lever-poll.md) | a returning edge's Modbus answers replace some that were saved | Mended in part |
 | [failover-seam](failover-seam.md) | after a failover, first revisions blame a sensor for one sample | Mended in part |
 | [silence-twice](silence-twice.md) | a true silence is withdrawn, and raised again one tick later | Mended in part |
@@ -83,6 +78,9 @@ With "No wrong answer", what is left concerns only tests, cost or reach. Open on
 | [parts-as-signs](parts-as-signs.md) | an OPC UA backlog that comes in parts restates switches' old values | Mended in part |
 | [lone-marks](lone-marks.md) | what a cut-off edge misses is a gap in values that the others read | Mended in part |
 | [fast-polls](fast-polls.md) | an edge whose clock steps dates Modbus polls by it, and raises a false alert | Mended in part |
+| [rounded-overtaken](rounded-overtaken.md) | the rest of a rounded second leaves no hole if the next overtakes it | Mended |
+| [seed-63100032](seed-63100032.md) | an alert is late if a clock steps back as an edge restarts | Mended |
+| [seed-911437009](seed-911437009.md) | a fast clock's leap in a backlog is called a silence for a while | Mended |
 | [fleet-1](fleet-1.md) | a farm that is catching up passes its work from edge to edge | Mended |
 | [depot-3](depot-3.md) | after a link's outage, the separate ends of a storm's alerts shared one message | Mended |
 | [old-port-drain](old-port-drain.md) | a trial that closes a port may pass on what came through it | Mended |
@@ -121,6 +119,7 @@ With "No wrong answer", what is left concerns only tests, cost or reach. Open on
 | [slow-return](slow-return.md) | after a short blackout, an alert is raised only when slow disks recover | Mended |
 | [feed-after-blackout](feed-after-blackout.md) | a restarted edge's feed shows no notice while it waits for its ledger | Mended |
 | [twin-one-time](twin-one-time.md) | a twin's samples of one time count twice | Mended, but for a limit |
+| [starved-not-dated](starved-not-dated.md) | a dying gateway's last seconds were `not_dated` on starved edges | Check replaced |
 | [seed-62000064](seed-62000064.md) | a steady sensor's record lists no step of its clock | Check replaced |
 | [seed-71400045](seed-71400045.md) | three checks faulted answers that were right | Check replaced |
 | [shared-by-order](shared-by-order.md) | a feed serves a switch's value that the log calls unknown | Mended |
@@ -130,6 +129,7 @@ With "No wrong answer", what is left concerns only tests, cost or reach. Open on
 | [seed-74600264](seed-74600264.md) | a story ended before a record's revision was due | Check replaced |
 | [seed-74600319](seed-74600319.md) | a record is partial as `not_dated`, with no backlog | Mended |
 | [seed-74600947](seed-74600947.md) | coverage calls a time ambiguous that is not | Mended |
+| [plug-27](plug-27.md) | a change in the same write as a step back leaves the old value with no mark | Two worlds |
 | [seed-74600958](seed-74600958.md) | an alert is missed after a field clock's step back and a blackout | Two worlds |
 | [marks-held](marks-held.md) | a gateway's held value ignores an import that names its mark | Mended |
 | [quality-order](quality-order.md) | a failure and its return change places in a backlog that is out of order | Mended |

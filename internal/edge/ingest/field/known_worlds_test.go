@@ -48,3 +48,18 @@ func TestKnownAFailureInASlowBacklogLeavesTheValueUnsure(t *testing.T) {
 		s.expectQuality(map[sample.Time]string{10: "good order_unknown"})
 	})
 }
+
+// "a slow resend" in TestHeartbeatsThatComeAgainAtAnotherEdgeAreNoStepBack is the other world.
+func TestKnownAChangeFollowsAStepBackOfWholeBeatsAtAMove(t *testing.T) {
+	withTakers(t, false, func(s *site) {
+		const step = -4 * second
+		s.beat(45, 0)
+		s.keep(at(stop, sample.Now(), 0))
+		s.edge = 1
+		s.beat(1, step)
+		s.keep(at(stop, sample.Now()+step, 1))
+		s.beat(60, step)
+		s.redate()
+		s.expectStop(60, "1")
+	})
+}
