@@ -166,6 +166,9 @@ func (k *Keeper) near(f *firsts, e *log.Entry) (near []first) {
 
 // isRounded reports whether an entry has a fast kind, and times that are rounded to seconds. An exact one may be a whole second too, but the one before is not.
 func (f *firsts) isRounded(table *route.Table, e *log.Entry) bool {
+	if (e.Span.Len()-1)%sample.Second != 0 { // Most need no decoding.
+		return false
+	}
 	for kind := range e.FieldSections {
 		if table == nil || int(kind) >= len(table.Catalog.Kinds) || !table.Shape(sample.Group{Turbine: e.Turbine, Kind: kind}).SharesSeconds() {
 			continue
