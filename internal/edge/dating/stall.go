@@ -29,7 +29,7 @@ func (w *Watch) noteGain(now sample.Time) {
 
 // isBehind reports whether a backlog that is in doubt may have yet to reach the present. A fast clock's seems to as it passes, but keeps no lag there.
 func (w *Watch) isBehind() bool {
-	return w.DoubtsABacklog() && !(OnTime(w.newest.lag(), w.newest.Offset) && w.doubt.keepsOneLag())
+	return w.DoubtsABacklog() && (!OnTime(w.newest.lag(), w.newest.Offset) || !w.doubt.keepsOneLag())
 }
 
 // HasLeapt reports whether such a backlog is of a sensor that has been on time, and whose times have since broken off and gone on later.
