@@ -139,7 +139,8 @@ func (g *group) addSign(e *log.Entry, r *Reading) {
 	switch sign.Heard[0] = sign.Sent.Clip(timely); {
 	case r.lags():
 		sign.Heard[1] = sample.Span{From: e.Arrived, To: e.Arrived}
-	case sign.Sent.From < timely.From:
+	case r.Mode == Alive && r.Value == 0 && !sign.Heard[0].Empty() && sign.Sent.Len() <= column.RestateEvery+Timely: // Periodic samples go on, and the next sign joins it.
+	case sign.Sent.From < timely.From: // It must meet a restatement by itself.
 		sign.Heard[1] = sample.Span{From: e.Arrived, To: e.Arrived + column.RestateEvery}
 	case sign.Sent.From >= timely.To:
 		sign.Heard[1] = sample.Span{From: timely.To - 1, To: timely.To}
