@@ -10,7 +10,7 @@ import (
 
 // A report-on-change sensor is heard by its changes, and by its source's signs of life. A twin's legs bring each of those twice,
 // and the later must not be heard on its arrival. Signs can't be compared as samples are, since each leg's are cut differently.
-// So one is a copy if the other leg has shown life for its time, and its own has not been that far: what goes back may be a clock's step.
+// So one is a copy if the other leg has shown life for its time, and its own has not: what goes back over its own times may be a clock's step.
 // Signs name no leg. They go by the process that took them, since the legs have no edge in common.
 
 const (
@@ -42,8 +42,12 @@ func witnessOf(r *Reading, kind sample.KindID) witness {
 type shownBy struct {
 	taker uint64
 	heard sample.Spans
-	// reached is its latest time, and before what that was until the last arrival.
-	reached, before, arrived sample.Time
+	// reached is from its first time to its latest, and before what that was until the last arrival.
+	reached, before sample.Span
+	arrived         sample.Time
+	isFalling       bool // The arrival before the last began earlier than all.
+	// skipped is the pauses in its times, which a backlog may yet fill in any order.
+	skipped sample.Spans
 }
 
 // lifeOf returns the time for which a reading shows life, and how late it is.
@@ -138,12 +142,7 @@ func (all *ShownLife) take(e *log.Entry, kind sample.KindID, r *Reading) bool {
 	}
 	who := witnessOf(r, kind)
 	own := all.of(who, e.ID.Taker)
-	if e.Arrived > own.arrived {
-		own.before, own.arrived = own.reached, e.Arrived
-	}
-	if own.reached = max(own.reached, span.To); span.To < own.before-AliveGap { // What it had shown may be of a clock's first run.
-		own.heard = own.heard.Clip(sample.Span{To: span.To})
-	}
+	isNew := own.moveTo(span, e.Arrived, r.Mode != Alive)
 	if r.lags() || !r.isHeard() {
 		return false
 	}
@@ -157,7 +156,7 @@ func (all *ShownLife) take(e *log.Entry, kind sample.KindID, r *Reading) bool {
 	hasShown := func(other *shownBy) bool {
 		return other != own && (other.heard.Covers(shown) || other.heard.Covers(span))
 	}
-	switch isCopy := lag > CopiesFrom && span.To > own.before && slices.ContainsFunc(all.byWitness[who], hasShown); {
+	switch isCopy := lag > CopiesFrom && isNew && slices.ContainsFunc(all.byWitness[who], hasShown); {
 	case !isCopy:
 		own.heard = withLife(own.heard, span)
 		return false
@@ -165,6 +164,27 @@ func (all *ShownLife) take(e *log.Entry, kind sample.KindID, r *Reading) bool {
 		r.markAsCopy()
 		return true
 	}
+}
+
+// moveTo takes the span of a leg's sign, and reports whether the leg has not been there before.
+// Another process may have taken its earlier times. A backlog goes on falling through those, and a clock jumps back once. Changes may be far apart.
+func (by *shownBy) moveTo(span sample.Span, arrived sample.Time, isChange bool) (isNew bool) {
+	if arrived > by.arrived {
+		by.before, by.arrived, by.isFalling = by.reached, arrived, by.reached.From < by.before.From
+	}
+	if !by.reached.Empty() && span.From > by.reached.To+AliveGap {
+		by.skipped = by.skipped.Add(sample.Span{From: by.reached.To, To: span.From + untoldFor})
+		by.skipped = by.skipped[max(0, len(by.skipped)-mostLifeSpans):]
+	}
+	by.reached = by.reached.Hull(span)
+	falls := span.From < by.before.From && (isChange || by.isFalling || span.To >= by.before.From-AliveGap)
+	if falls || span.To > by.before.To || by.skipped.Meets(sample.Span{From: span.To - 1, To: span.To}) {
+		return true
+	}
+	if span.To < by.before.To-AliveGap { // What it had shown may be of a clock's first run.
+		by.heard, by.skipped = by.heard.Clip(sample.Span{To: span.To}), by.skipped.Clip(sample.Span{To: span.To})
+	}
+	return false
 }
 
 func (r *Reading) markAsCopy() {

@@ -116,3 +116,20 @@ func TestAnEdgeThatIsAloneHearsATwinsSwitchOnlyIfThatIsOnTime(t *testing.T) {
 		}
 	}
 }
+
+func TestALegThatSendsItsBacklogNewestFirstShowsNoLife(t *testing.T) {
+	for _, hasBeats := range []bool{false, true} {
+		first := legOfASwitch(1, hasBeats, func(second int) int { return second })
+		for _, heldFrom := range []int{0, 5} {
+			late := legOfASwitch(2, hasBeats, func(second int) int {
+				if second <= heldFrom {
+					return second
+				}
+				return max(second, 48-second)
+			})
+			if got, want := slices.Max(secondsHeard(first, late)), slices.Max(secondsHeard(first)); got != want {
+				t.Errorf("with heartbeats %v, and held from %d s: it is last heard at %d s, want %d", hasBeats, heldFrom, got, want)
+			}
+		}
+	}
+}
