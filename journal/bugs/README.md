@@ -11,7 +11,7 @@ With "No wrong answer", what is left concerns only tests, cost or reach. Open on
 | [seed-243707](seed-243707.md) | an alert comes 0.6 s late, with one disk full and another put back | Open |
 | [twin-dated](twin-dated.md) | a twin's backlog is dated in full, though no clock is wrong | Open |
 | [slow-hq-failover](slow-hq-failover.md) | pictures took 8 s when one of headquarters' machines failed | Open |
-| [sign-late](sign-late.md) | a late sign of life dates a silence up to 1 s late | Open |
+| [sign-late](sign-late.md) | a late sign of life dates a silence up to 1 s late | Mended in part |
 | [sec-1](sec-1.md) | a credential that is used at a farm works at headquarters | Open |
 | [steady-step](steady-step.md) | a steady sensor's record lists no step of its clock | Open |
 | [seed-92001189](seed-92001189.md) | an alert is late after starved edges lose their quorum | Open |
@@ -33,7 +33,7 @@ With "No wrong answer", what is left concerns only tests, cost or reach. Open on
 | [frozen-taker](frozen-taker.md) | a field gateway's alerts wait until it leaves a frozen edge | Open |
 | [seed-927437009](seed-927437009.md) | a record keeps a steady value's sample that a late change has taken back | Open |
 | [lone-pulse](lone-pulse.md) | a switch keeps a pulse that only a cut-off edge saw, if that edge then dies | Open |
-| [twin-signs](twin-signs.md) | a twin's lagging stream hides a switch's silence | Mended in part |
+| [twin-signs](twin-signs.md) | a twin's lagging stream hides a switch's silence | Mended |
 | [held-silence](held-silence.md) | silences ring for gateways that the farm holds back | Mended in part |
 | [backlog-bytes](backlog-bytes.md) | samples cross the link again | Mended in part |
 | [wallclock-5](wallclock-5.md) | edges that start with their clocks behind lose a field gateway's alerts | Mended in part |

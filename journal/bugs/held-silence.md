@@ -39,16 +39,46 @@ Now only a single long wait counts, and only for kinds of which some edge that h
 - One token may have a connection for each turbine. A wait at one edge held all of them, so a hold is now for the turbines that the gateway has sent that edge. Only their kinds add up over edges.
 - A task that moved during a hold took its own start for the silence's. A run now reads from before the hold: `TestASilenceWaitsOutItsHoldAndKeepsItsStartIfItsTaskMoves`.
 
-**Cost.** A true silence waits too, if its gateway is held back or all are. With all edges stopped for 1.7 s at a time, a dead gateway's came 29 s later than before. One that ends within the hold raises nothing.
-A gateway that falls further behind for good, while each answer takes over a second, has its dead sensors' silences put off for good.
-A silence can still be shown as provisional while its edge is frozen, or the farm has no quorum. It is then withdrawn.
+## Evidence in place of waiting
+
+That fix left two faults, which an independent reader named. Only a wait of 1 s counted, so many short ones still gave a confirmed false silence.
+And a hold put true silences off without bound, and lost those that ended meanwhile. Each cure for the first made the second worse, since a hold had no way to end but time.
+
+**Made good.** While a hold lasts, the edge lists for which of its time the gateway has brought periodic samples that are now on two disks (`edge/ingest/amends.go`).
+There a sample counts as if it had come on time, and a silence needs no waiting. The task judges that time again, unless every key was steadily heard, and the alert gets the time at which it fell due.
+A gap in all of a gateway's samples makes nothing good, since a gateway that polls and sends in one loop takes none while it waits.
+An edge that was parted asks the logs before it lists its holds, since its gateways have gone on elsewhere. This too is stored among the outages.
+
+**Holds could then be wider.**
+
+- Short waits add up while they take most of a gateway's time, are for new samples, and it falls behind (`edge/ingest/strain.go`).
+- Pace goes by turbine. One connection that kept pace had ended the hold of another that was never answered, and two with different lags had passed for a backlog that gains.
+- A twin's hold at one edge puts nothing off. But it keeps a silence provisional, and what it makes good withdraws a false one. That ends the false silences of [twin-old-copy](twin-old-copy.md).
+
+| Not chosen | Why |
+|---|---|
+| Date the alert when the evidence comes | The ledger would need each gateway's progress at every moment, and one that has ended by then would still be lost |
+| Take any gap in a sensor's own times for a silence | The gateway that skips its polls would be silent again |
+| Let a backlog make a hold good whenever it comes | A silence that had waited the hold out, and been confirmed, would move |
+| Let any edge make good what another holds | A connection that is served would vouch for another turbine's that is not |
+
+**What failed on the way.** Reviews of silence leave late samples out, to save work, so the first version saw the evidence and not the samples. They now read in full where a hold is made good.
+With a slow ledger, a silence was announced at what only seemed a hold's end. It now waits until every live edge has accounted for a later time.
+
+**Cost.** A true silence waits for as long as its gateway takes to bring that time. While a gateway falls behind, each task of silence with a quiet key is reviewed again and again, as other tasks are for its late samples.
+With all edges stopped for 1.7 s at a time, a dead gateway's came 29 s later than with no holds. A silence can still be shown as provisional while its edge is frozen, or the farm has no quorum, and then be withdrawn.
+
+**Open.** Nothing is made good while all gateways are held, by an edge that a gateway has just turned to, or for a gateway whose samples are over 3 s apart. A silence then waits for the hold's end, and is lost if it ends first. Coverage lists that time.
+`TestKnownASilenceThatEndsWhileItsGatewayRoamsRings` is an expected failure.
 
 **Not covered,** by reading. An edge that restarts before there is a quorum forgets the holds that it had not listed. The ledger keeps a gateway's last 256.
-A backlog that falls behind through many waits of under a second is no hold, nor is a wait at the door by a gateway that no holding edge knows. Nor is a bridge's turbine that it has not yet sent to the edge at which it waits. A sensor can then still seem silent.
-Connections that share a token and a host pass for one gateway. So one that waits can put off another's silence, if both have sent for one turbine, or to one edge.
+A wait at the door by a gateway that no holding edge knows is no hold. Nor is one of a bridge's turbine that it has not yet sent to the edge at which it waits.
+Connections that share a token and a host pass for one gateway. So one that waits can put off another's silence, and one that keeps its samples can vouch for another that skips its polls.
 
-**Tests.** `TestAGatewayThatTheFarmHoldsBackIsNotSilent` and the two stories beside it, `TestWhenAGatewayIsHeldBack`, `TestWhoseSilenceAHoldPutsOff` and `TestAGatewayThatWaitsOutAFreezeWasHeldBackUnlessItHasLeft`.
+**Tests.** The stories of `held_silence_test.go`, of which five failed before this second fix, `TestWhenAGatewayIsHeldBack`, `TestWhatAGatewayMakesGoodOfItsHold`, `TestASilenceWaitsOnlyForWhatIsNotMadeGood`,
+`TestWhoseSilenceAHoldPutsOff` and `TestAGatewayThatWaitsOutAFreezeWasHeldBackUnlessItHasLeft`.
 The simulation's pause only holds a machine's network, so the freeze was played on real processes: confirmed before, and withdrawn now.
-The simulation's check takes a listed hold only where a farm in trouble kept a sample of that turbine unanswered for a second, or of any in an overload (`mayBeHeld`), and wants the silence at its end.
-An independent reader found that it first added up all gateways' short waits, and that all three checkers let any gateway's wait excuse any silence. Both are mended.
-`TestKnownABacklogThatFallsBehindThroughShortWaitsIsHeldBack` is an expected failure.
+
+**The check.** The simulation takes a listed hold only where a farm in trouble kept a gateway of the alert's own sensors waiting, or any in an overload (`mayBeHeld`).
+An independent reader found that it first added up all gateways' short waits, and then that it went by turbine. It now takes one gateway's short waits only while that falls further behind.
+The test bed's check and the audit's still go by turbine, and take no short waits.

@@ -22,9 +22,9 @@ That costs a round trip for each such entry, which is awaited as long as its wri
 
 **A third fix,** for one edge that is cut off with a leg, which an independent test found. As its own primary it logged late copies as heard, and true silences were withdrawn when it returned.
 An edge that is alone now hears nothing of a twin's that is over 4 s late and awaits an answer. It can give none, so all that is sent again. The finder's story passes on real processes, and `TestAnEdgeThatIsAloneHearsATwinsSwitchOnlyIfThatIsOnTime` is for the marks.
-With 1 s at first, an independent test had a twin that was 1.5 s behind seem silent to that edge. One that is over 4 s behind still does.
-In the same test, with two edges down, a twin that only repeats its unanswered batch has a false silence confirmed. Its repeats are not heard, and a twin's hold needs two legs. That is older than this fix, which stays, since a missed alert with one fault is the worse bug.
- Copies at QoS 0, or at two edges that are cut off together, are still heard.
+With 1 s at first, an independent test had a twin that was 1.5 s behind seem silent to that edge. In the same test, a twin that only repeated its unanswered batch had a false silence confirmed.
+Both now end by evidence: the leg is held back, and its backlog [makes that time good](held-silence.md). `TestATwinWhoseOnlyStreamIsHeldBackIsNotSilent` failed before, and the finder's three stories pass on real processes.
+Copies at QoS 0, or at two edges that are cut off together, are still heard.
 
 **What is left** shows in `TestKnownATwinsCopiesHideNoSilenceWhileTheFirstAreOutOfReach`, an expected failure. Until those edges return, a late copy and a late first sample are the same input.
 To hear neither would invent a silence where the other leg had stopped. After their return the logs can tell, but an entry never changes, so the copies would have to be logged again and voided, as a wrong clock's are. That was not built.

@@ -24,14 +24,16 @@ type difference struct {
 
 // compare adds what the ledger should be told of a task's alerts, and forgets those on which the two finally agree.
 func (t *task) compare(farm *state.State, now sample.Time, diff *difference) {
+	if t.testsSilence && len(t.front.changed) > 0 {
+		holds := farm.Holds()
+		t.holds.Store(holds)
+		t.heed(holds)
+	}
 	t.sortLateSwitches()
 	front, judges := t.front, farm.Tasks[t.slot].Span
 	var listed sample.Spans
 	if len(front.changed) > 0 {
 		listed = t.lateInput(farm.LateAfter(diff.seen))
-	}
-	if len(front.changed) > 0 && t.testsSilence {
-		t.holds.Store(farm.Holds())
 	}
 	for id, f := range front.changed {
 		have := farm.Alerts[id]

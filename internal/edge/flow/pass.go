@@ -272,7 +272,7 @@ func (r *Runner) fetchLeg(ctx context.Context, p *pass, id channelID, l *leg, se
 	// Once begun it goes first in its class, since nothing could hurry it at another edge.
 	ctx = sched.By(ctx, sched.NeedOf(ctx).Class, time.Unix(0, 0))
 	stretch, err := series.Stretch{}, source.ErrNotYet
-	if id.isSparse {
+	if id.isSparse && len(r.holds.Load().Good([]sample.Group{id.Group}, asked)) == 0 { // There the late samples count too.
 		ctx = source.ForHearings(ctx)
 	}
 	if isWanted { // This has at least what the tasks had been told of when the leg got its number.

@@ -50,6 +50,7 @@ func (t *task) caveatsOf(farm *state.State, f *finding, seen uint64, listed samp
 	c.add(mayBeInherited, without, waits)
 	without, waits = t.unheard(farm, f, seen, now)
 	c.add(mayBeHeard, without, waits)
+	c.add(mayBeHeard, nil, t.awaitsALeg(farm, f, now))
 	without, waits = t.undated(farm, f, now)
 	c.add(mayMove, without, waits)
 	return c

@@ -63,6 +63,8 @@ type Runner struct {
 	passes       passes
 	unread       atomic.Pointer[mesh.Unread]
 	holds        atomic.Pointer[state.Holds]
+	// followedHolds is those of which every task has been told.
+	followedHolds atomic.Pointer[state.Holds]
 
 	stirred, unsecured *taskSet
 	sealer             *sealer
@@ -182,7 +184,7 @@ func (r *Runner) goAll(list []func()) {
 
 // Follow tells the tasks of what the ledger has listed as late since the last call.
 func (r *Runner) Follow(farm *state.State) {
-	r.holds.Store(farm.Holds())
+	r.followHolds(farm.Holds())
 	r.listed.Store(farm.LateAt)
 	r.Doubt(farm.LateAfter(r.seen.Load()))
 	r.seen.Store(farm.LateAt)

@@ -63,8 +63,8 @@ type spec struct {
 
 	// hasLacked is set by any run that goes without samples which edges that are away may have.
 	hasLacked *atomic.Bool
-	// holds is the runner's, which follow the ledger's.
-	holds *atomic.Pointer[state.Holds]
+	// holds is the runner's, which follow the ledger's. Only what is made good in heeded counts, since the task has doubted that.
+	holds, heeded *atomic.Pointer[state.Holds]
 }
 
 // task is one slot at work.
@@ -141,8 +141,12 @@ func (r *Runner) newTask(farm *state.State, table *route.Table, slot state.Slot)
 	t := &task{until: entry.Span.To, shown: map[records.AlertID]bool{}, spec: spec{
 		slot: slot, farm: farm.Farm, rule: rule, catalog: cat, dataFrom: line.DataFrom, inForce: line.Span.From, ownedAt: entry.OwnedAt,
 		began: entry.Began, strays: slices.Clone(entry.Strays), unfit: rule.Plan.Check(cat) != nil, warmUp: condition.WarmUp(),
-		levelledAt: farm.Levelled(), before5: farm.Before5(), hasLacked: new(atomic.Bool), holds: &r.holds,
+		levelledAt: farm.Levelled(), before5: farm.Before5(), hasLacked: new(atomic.Bool), holds: &r.holds, heeded: new(atomic.Pointer[state.Holds]),
 	}}
+	if r.holds.Load() == nil {
+		r.holds.Store(farm.Holds())
+	}
+	t.heeded.Store(r.holds.Load())
 	t.ctx, t.cancel = context.WithCancel(r.ctx)
 	t.riding = riding{passes: &r.passes, staleLegs: r.passes.begun.Load()}
 	t.unfit = t.unfit || !new(stage.Guard).Do(func() { t.findInputs(farm, table) })
@@ -281,6 +285,7 @@ func (t *task) doubt(listed []state.Late) (some bool) {
 		}
 		t.mu.Lock()
 		if t.distrust(); !named && t.isSpared(late) {
+			some = t.testsSilence && t.doubtLulls(t.heeded.Load().Good(t.raw, late.Span)) || some
 			t.mu.Unlock()
 			continue
 		}

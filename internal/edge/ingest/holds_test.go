@@ -23,8 +23,12 @@ type holdRig struct {
 // send has a message wait for its answer. Its samples end so many seconds after the start.
 func (r *holdRig) send(end float64, wait time.Duration) {
 	defer r.Wait()()
-	r.Bring(log.Entry{Turbine: 7, Span: sample.Span{To: r.start + sample.Time(end*float64(sample.Second))}, Kinds: sample.KindsOf(2)})
+	r.Bring(log.Entry{Turbine: 7, Span: sample.Span{To: r.at(end)}, Kinds: sample.KindsOf(2)})
 	time.Sleep(wait)
+}
+
+func (r *holdRig) at(seconds float64) sample.Time {
+	return r.start + sample.Time(seconds*float64(sample.Second))
 }
 
 func (r *holdRig) look(times int, isCrowded bool) {
@@ -62,9 +66,26 @@ func TestWhenAGatewayIsHeldBack(t *testing.T) {
 				r.send(float64(i)/10-100, 1500*time.Millisecond)
 			}
 		}, "turbine 7 kinds 04 from 1 to 12;"},
+		"a backlog falls behind through short waits": {func(r *holdRig) {
+			for i := range 60 {
+				r.send(float64(i)/10-100, 500*time.Millisecond)
+			}
+		}, "turbine 7 kinds 04 from 1 to 40;"},
+		"a backlog is slow by itself": {func(r *holdRig) {
+			for i := range 60 {
+				r.send(float64(i)/10-100, 200*time.Millisecond)
+				time.Sleep(300 * time.Millisecond)
+			}
+		}, ""},
 		"it sends old samples without a pause, and has quick answers": {func(r *holdRig) {
 			for range 500 {
 				r.send(-100, 50*time.Millisecond)
+			}
+		}, ""},
+		"it repeats old samples, and always has some under way": {func(r *holdRig) {
+			for range 500 {
+				go r.send(-100, 100*time.Millisecond)
+				time.Sleep(50 * time.Millisecond)
 			}
 		}, ""},
 		"quick answers follow a slow one": {func(r *holdRig) {

@@ -350,13 +350,13 @@ func (g *gateway) handOn(ctx context.Context, b *batchproto.Batch) error {
 	}
 	e := log.Entry{Turbine: g.source.Turbine, Form: log.Batch, Arrived: g.came(b.Span), Span: b.Span, Before: b.Before, Timing: b.Timing, Kinds: kinds, Data: slices.Clone(b.Runs)}
 	defer g.window.place.Leave(e)
-	g.caller.Bring(e)
+	brought := g.caller.Bring(e)
 	keeping, kept := g.window.add(ctx, b.Span, len(e.Data))
 	if kinds == "" {
 		kept()
 		return nil
 	}
-	return g.sink.Add(keeping, g.name, e, kept)
+	return g.sink.Add(keeping, g.name, e, func() { brought(); kept() })
 }
 
 // spokenFor takes the kinds of a batch's runs, and returns those of which it has all samples.

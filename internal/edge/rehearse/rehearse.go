@@ -149,7 +149,7 @@ func (r *rehearsal) play(ctx context.Context, partitions []stage.Partition, span
 		task.InForceAt(r.began())
 		task.HearApart()
 		inputs := task.Inputs()
-		task.WaitOutHolds(func(key plan.Key, due sample.Time) sample.Time { return r.holds.Until(inputs, key, due) })
+		task.WaitOutHolds(func(key plan.Key, due, count sample.Time) sample.Time { return r.holds.Until(inputs, key, due, count) })
 		tasks = append(tasks, task)
 	}
 	if r.Records != nil {
@@ -197,6 +197,7 @@ func (p *player) feed(task *stage.Task, g sample.Group, stretch *series.Stretch)
 	for run := range sample.Runs(heard) {
 		task.Hear(g.Turbine, run)
 	}
+	task.Waited(g, stretch.Runs, p.holds.Good([]sample.Group{g}, stretch.Span))
 	// What the farm has lost, or couldn't hear, is no source's silence.
 	deaf := p.table.Deaf.Clip(stretch.Span)
 	for _, hole := range stretch.Holes {

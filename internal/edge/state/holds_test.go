@@ -32,8 +32,22 @@ func TestWhoseSilenceAHoldPutsOff(t *testing.T) {
 			s.Outages[key] = sample.Spans{{From: 10, To: 20}}
 		}
 		holds := s.Holds()
-		if (holds.Until(groups, key, 15) == 20) != c.isHeld || holds.Until(groups, key, 5) != 5 {
-			t.Errorf("%+v: a silence that is due at 15 waits until %d", c.keys, holds.Until(groups, key, 15))
+		if (holds.Until(groups, key, 15, 1) == 20) != c.isHeld || holds.Until(groups, key, 5, 1) != 5 {
+			t.Errorf("%+v: a silence that is due at 15 waits until %d", c.keys, holds.Until(groups, key, 15, 1))
+		}
+	}
+}
+
+func TestASilenceWaitsOnlyForWhatIsNotMadeGood(t *testing.T) {
+	s := state.New(1)
+	s.Outages = state.Outages{
+		state.HeldBack("g", 1, ""): {{From: 10, To: 100}}, state.Sends("g", 1, ""): {{From: 10, To: 100}},
+		state.MadeGood("g", 0): {{From: 9, To: 30}}, state.MadeGood("g", 1): {{From: 40, To: 80}},
+		state.MadeGood("g", 2): {{From: 9, To: 100}}, state.MadeGood("h", 0): {{From: 9, To: 100}},
+	}
+	for due, want := range map[sample.Time]sample.Time{12: 12, 30: 30, 31: 48, 47: 48, 49: 49, 81: 100} {
+		if got := s.Holds().Until([]sample.Group{{Turbine: 1, Kind: 1}}, plan.Key{Turbine: 1}, due, 8); got != want {
+			t.Errorf("one that is due at %d waits until %d, want %d", due, got, want)
 		}
 	}
 }

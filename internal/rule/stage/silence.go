@@ -21,7 +21,9 @@ type silence struct {
 	edge      sample.Time // The last start or end of a lost span that was passed.
 	keys      []silentKey
 	lulls     lulls
-	heldUntil func(key int, due sample.Time) sample.Time // It may be nil.
+	heldUntil func(key int, due, count sample.Time) sample.Time // It may be nil.
+	// waited has, by column, the times yet to be passed of samples that the farm kept waiting.
+	waited map[int][]sample.Time
 }
 
 type silentKey struct {
@@ -31,12 +33,6 @@ type silentKey struct {
 	mayBeHeard comeback
 	tallies    []tally // By test, as are delays.
 	delays     []postponement
-}
-
-// postponement is when a count that runs out at due is met. isOver says that it has been.
-type postponement struct {
-	due, until sample.Time
-	isOver     bool
 }
 
 // comeback follows whether a key has been back from its tests of silence for long enough to end an episode.
@@ -101,31 +97,6 @@ func (t *Task) AddedAt(added map[plan.Key]sample.Time) {
 	}
 }
 
-// WaitOutHolds puts off each silence that falls due while its source is held back. heldUntil returns the end of that, or else due.
-// It is asked again at that end, which may have moved on. The count does not start afresh, or holds could hide a long one for ever.
-func (t *Task) WaitOutHolds(heldUntil func(key plan.Key, due sample.Time) sample.Time) {
-	if d := t.detector; d.silence != nil {
-		d.silence.heldUntil = func(key int, due sample.Time) sample.Time { return heldUntil(d.episodes[key].Key, due) }
-	}
-}
-
-// isHeld reports whether a count that has run out is still put off at t.
-func (s *silence) isHeld(key int, d *postponement, due, t sample.Time) bool {
-	if d.due != due {
-		*d = postponement{due: due}
-	}
-	if s.heldUntil == nil || d.isOver {
-		return false
-	}
-	if t >= d.until {
-		d.until = s.heldUntil(key, due)
-	}
-	if d.isOver = t >= d.until; !d.isOver {
-		s.edge = max(s.edge, t)
-	}
-	return !d.isOver
-}
-
 // Sensors lists those that the rule reads in this task.
 func (t *Task) Sensors() []plan.Key { return t.read }
 
@@ -188,8 +159,9 @@ func (t *Task) ears(group sample.Group) []*inlet {
 	return inlets[first:end]
 }
 
-// excuse takes account of the lost spans up to t.
+// excuse takes account of the lost spans, and the samples that waited, up to t.
 func (s *silence) excuse(t sample.Time) {
+	s.passWaited(t)
 	for _, in := range s.read.inlets {
 		for len(in.lost) > 0 && in.lost[0].From < t {
 			for i := range in.count {
@@ -229,7 +201,7 @@ func (s *silence) tick(key int, t, opened sample.Time) (tests verdict) {
 		if test.Check != plan.Silent || opened > t {
 			continue
 		}
-		met := t-k.since >= s.cond.QuietFor(test) && !s.isHeld(key, &k.delays[i], k.since+s.cond.QuietFor(test), t)
+		met := t-k.since >= s.cond.QuietFor(test) && !s.isHeld(key, &k.delays[i], k.since, s.cond.QuietFor(test), t)
 		reporting = reporting && t-heard < s.cond.QuietFor(test)
 		mayBeReporting = mayBeReporting && t-max(heard, deaf) < s.cond.QuietFor(test)
 		if test.Times > 0 {
@@ -270,9 +242,12 @@ func (s *silence) idle(span sample.Span) {
 	}
 }
 
-// nextEdge returns the first start or end of a lost span that is yet to be passed at t.
+// nextEdge returns the first start or end of a lost span, or sample that waited, which is yet to be passed at t.
 func (s *silence) nextEdge(t sample.Time) sample.Time {
 	next := sample.Forever
+	for _, times := range s.waited {
+		next = min(next, times[0])
+	}
 	for _, in := range s.read.inlets {
 		for _, span := range in.lost {
 			if span.From >= t {

@@ -78,8 +78,8 @@ func (a *audit) takeCoverage(rule int, farm *api.FarmCoverage) {
 	for _, span := range farm.Unjudged {
 		switch {
 		case lostDisks.Covers(spanOf(span)):
-		case !isZero(a.holdMB) && a.mayBeUnheard(farm.Farm, rule).Union(a.mayBeHeld(farm.Farm, rule, 0)).Covers(spanOf(span)):
-			a.held[key] = a.held[key].Union(sample.Spans{spanOf(span)}.Minus(a.mayBeHeld(farm.Farm, rule, 0).Holes(spanOf(span))))
+		case !isZero(a.holdMB) && a.mayBeUnheard(farm.Farm, rule).Union(a.mayBeHeld(farm.Farm, rule, api.Key{})).Covers(spanOf(span)):
+			a.held[key] = a.held[key].Union(sample.Spans{spanOf(span)}.Minus(a.mayBeHeld(farm.Farm, rule, api.Key{}).Holes(spanOf(span))))
 		default:
 			a.unjudged[key] = a.unjudged[key].Add(spanOf(span))
 		}

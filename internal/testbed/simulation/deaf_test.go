@@ -1,7 +1,6 @@
 package simulation
 
 import (
-	"cmp"
 	"slices"
 
 	"github.com/windsnap/windsnap/internal/rule/plan"
@@ -19,31 +18,6 @@ func (a *audit) mayBeUnheard(farm, rule int) (spans sample.Spans) {
 		}
 	}
 	return spans
-}
-
-// mayBeHeld returns when a rule may say that it has put a silence off: while a farm in trouble kept a gateway's samples
-// waiting for a second or more, and for as long again, up to the 10 s that one gets to try again.
-// It goes by one turbine's gateways, or with zero by all. In an overload, any gateway's wait will do.
-func (a *audit) mayBeHeld(farm, rule, turbine int) (spans sample.Spans) {
-	if !a.ruleOn(farm, a.textOf(rule)).Silent() {
-		return nil
-	}
-	var waits sample.Spans
-	overloaded := a.lasting(farm, overload)
-	for _, s := range a.sent.sensors {
-		for _, x := range s.readings {
-			isOwn := turbine == 0 || s.Turbine == turbine || overloaded.Meets(instant(x.sent))
-			if s.Farm == farm && isOwn && x.sent != 0 && cmp.Or(x.acked, x.abandoned, a.horizon)-x.sent >= second-beat {
-				waits.Put(sample.Span{From: x.sent - 1, To: cmp.Or(x.acked, x.abandoned, a.horizon) + beat})
-			}
-		}
-	}
-	for _, wait := range waits {
-		if wait.Len() >= second {
-			spans = spans.Add(sample.Span{From: wait.From, To: wait.To + min(wait.Len(), 10*second)})
-		}
-	}
-	return spans.Minus(a.troubled(farm).Union(a.severalAway(farm)).Holes(sample.Span{To: sample.Forever}))
 }
 
 // unwritten is how much older than a stop the ledger's last command, or a diary's last line, may be.

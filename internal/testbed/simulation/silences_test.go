@@ -157,7 +157,7 @@ func (s *silences) checkNoneIsMissed() {
 func (s *silences) wantActive(quiet, due sample.Span) {
 	listed := s.held[[2]int{s.farm, s.rule}]
 	if len(listed) > 0 {
-		listed = listed.Minus(listed.Minus(s.mayBeHeld(s.farm, s.rule, s.key.Turbine)))
+		listed = listed.Minus(listed.Minus(s.mayBeHeld(s.farm, s.rule, s.key)))
 	}
 	for _, held := range listed {
 		if !held.Clip(sample.Span{From: due.From - beat, To: due.From + beat}).Empty() {

@@ -61,7 +61,7 @@ func (w *Write) Start(ctx context.Context) (wait func() error) {
 		err = w.in.Sink.Add(ctx, w.who.Name, entries[i], func() { kept <- struct{}{} })
 	}
 	w.place.Leave(entries[:sampled]...)
-	w.Caller.Bring(entries[:sampled]...)
+	afterwards = append(afterwards, w.Caller.Bring(entries[:sampled]...))
 	if err == nil && w.in.Counters != nil {
 		w.in.Counters.FieldSamples.Add(int64(w.samples))
 	}
