@@ -38,6 +38,7 @@ type layout struct {
 	below         []row // All between the header and the data.
 	lastHeadLine  int
 	data          []row // The first rows, as evidence for decimal marks and dates.
+	usualWidth    int   // Their median number of cells.
 }
 
 const (
@@ -94,6 +95,9 @@ func findLayout(start []byte, isHeader func([]string) bool) (layout, error) {
 		return best, ErrNoHeader
 	}
 	best, _ = layoutOf(rowsOf(start, best.separator, evidenceSize), best.separator, isHeader)
+	if byWidth := slices.SortedFunc(slices.Values(best.data), func(a, b row) int { return len(a.cells) - len(b.cells) }); len(byWidth) > 0 {
+		best.usualWidth = len(byWidth[len(byWidth)/2].cells)
+	}
 	return best, nil
 }
 
@@ -101,6 +105,8 @@ var (
 	unitPattern = regexp.MustCompile(`^([(\[].*[)\]]|[kMGmµu]?(W|Wh|V|A|Hz|N|N[-·]?m|Pa|bar|[vV][aA][rR]?|m|g|s)|°.?|[CFK%$€£-]|\pL{1,4}/\pL{1,3}\^?[23²³]?|` +
 		`(?i:deg(rees?)? ?[cf]?|celsius|fahrenheit|kelvin|(milli|kilo|mega)?(volts?|amps?|amperes?|watts?|met(er|re)s?)(/s(ec(ond)?)?)?|percent|unitless|` +
 		`rad|rpm|sec|seconds|min|max|std|tot|wvc|utc|units?|ts|rn|smp|avg|text|count|yyyy.*|hh:.*))$`)
+	figureWord    = regexp.MustCompile(`(?i)^(min|max|std|tot|wvc|smp|avg)$`)
+	splitNumber   = regexp.MustCompile(`(^|,)-?[1-9]\d{0,2},\d{3}[.,]`)
 	unitInHeading = regexp.MustCompile(`^(.*\S)\s*(?:[(（]([^()（）]*)[)）]|\[([^\[\]]*)\])$`)
 )
 
@@ -126,8 +132,27 @@ func layoutOf(rows []row, separator rune, isHeader func([]string) bool) (layout,
 	l.titles, l.header, l.lastHeadLine, l.data = rows[:header], rows[header], rows[data-1].line, rows[data:]
 	if data > header+1 {
 		l.units, l.below = rows[header+1], rows[header+1:data]
+	} else if above := l.above(); slices.ContainsFunc(above, hasOnlyUnits) {
+		l.units = above[slices.IndexFunc(above, hasOnlyUnits)]
 	}
 	return l, true
+}
+
+// above returns the rows that are as wide as the header and lie straight above it, from there upwards.
+func (l *layout) above() (rows []row) {
+	for i := len(l.titles) - 1; i >= 0 && len(l.titles[i].cells) == len(l.header.cells); i-- {
+		rows = append(rows, l.titles[i])
+	}
+	return rows
+}
+
+func hasOnlyUnits(r row) bool {
+	return r.count(unitPattern.MatchString) == r.count(filled) && r.count(figureWord.MatchString) == 0
+}
+
+// mayBeSplit reports whether a row is longer than most of the first, and has what may be a number with a comma for its thousands.
+func (l *layout) mayBeSplit(cells []string) bool {
+	return l.separator == ',' && len(cells) > l.usualWidth && splitNumber.MatchString(strings.Join(cells, ","))
 }
 
 // findRecordingHeader finds the first row of values, and above it the last row
@@ -262,7 +287,7 @@ func (l *layout) decimalMarks(chosen string) []byte {
 			marks[i] = '.'
 		case seen[i] == comma, seen[i] == 0 && all == comma:
 			marks[i] = ','
-		case all == 0 && l.separator != ';':
+		case all == 0 && (l.separator == ',' || l.separator == ' '):
 			marks[i] = pointOnly
 		}
 	}

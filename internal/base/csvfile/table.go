@@ -132,10 +132,11 @@ func newCSV(in io.Reader, separator rune) *csv.Reader {
 }
 
 func trim(cell string) string {
+	cell = legible(cell)
 	if n := len(cell); n > 0 && cell[0] > ' ' && cell[0] < 0x80 && cell[n-1] > ' ' && cell[n-1] < 0x80 {
 		return cell
 	}
-	return strings.Trim(legible(cell), " \t\r\n\u00a0\u200b\ufeff")
+	return strings.Trim(cell, " \t\r\n\u00a0\u200b\ufeff")
 }
 
 func filled(cell string) bool { return trim(cell) != "" }
@@ -163,7 +164,7 @@ func (r *Reader) Next() bool {
 		}
 		r.cells = cells
 		r.line, _ = r.csv.FieldPos(0)
-		hasTooMany := len(cells) > len(r.Columns) && slices.ContainsFunc(cells[len(r.Columns):], filled)
+		hasTooMany := len(cells) > len(r.Columns) && (slices.ContainsFunc(cells[len(r.Columns):], filled) || r.layout.mayBeSplit(cells))
 		switch {
 		case r.line <= r.layout.lastHeadLine || !slices.ContainsFunc(cells, filled) || isComment(cells) || r.layout.isPageFurniture(cells):
 		case r.layout.repeatsHead(cells):

@@ -42,13 +42,14 @@ var (
 
 // layout is the columns of a file. A long file names a sensor in each line, and a wide one has columns for each.
 type layout struct {
-	farm, turbine, sensor, unit int
-	sensors                     []sensor
+	farm, turbine, sensor int
+	sensors               []sensor
 }
 
 type sensor struct {
 	name      string // Empty in a long file.
 	columns   [stats]int
+	units     []int // The columns whose cells give its unit.
 	qualities []csvfile.Qualities
 }
 
@@ -83,7 +84,7 @@ func (f *File) rename(name string) string {
 
 func (f *File) readHeadings() error {
 	f.readHeadRows()
-	f.layout = layout{farm: f.column(named("farm")), turbine: f.column(ofTurbines.MatchString), sensor: f.column(named("sensor")), unit: absent}
+	f.layout = layout{farm: f.column(named("farm")), turbine: f.column(ofTurbines.MatchString), sensor: f.column(named("sensor"))}
 	if f.turbine == absent {
 		f.turbine = f.column(ofAssets.MatchString)
 	}
@@ -93,11 +94,11 @@ func (f *File) readHeadings() error {
 	case f.turbine != absent && f.options.Turbine != "":
 		return fmt.Errorf("the column %q names the turbines, so leave out --turbine", f.table.Columns[f.turbine].Heading)
 	case f.sensor != absent:
-		f.unit, f.sensors = f.column(ofUnits.MatchString), []sensor{newSensor("")}
+		f.sensors = []sensor{newSensor("")}
 	}
 	var unread []int
 	for i := range f.table.Columns {
-		if !f.clock.Has(i) && !slices.Contains([]int{f.farm, f.turbine, f.sensor, f.unit}, i) {
+		if !f.clock.Has(i) && !slices.Contains([]int{f.farm, f.turbine, f.sensor}, i) && !f.readUnits(i) {
 			if isRead, err := f.readHeading(i); err != nil {
 				return err
 			} else if !isRead {
@@ -167,6 +168,26 @@ func (f *File) findQualities() map[int]bool {
 		}
 	}
 	return heeded
+}
+
+// readUnits reports whether a column gives a sensor's unit. In a wide file, it follows one of that sensor's.
+func (f *File) readUnits(column int) bool {
+	c := f.table.Columns[column]
+	at := slices.IndexFunc(f.sensors, func(s sensor) bool {
+		return f.sensor != absent || column > 0 && slices.Contains(s.columns[:], column-1)
+	})
+	if at == absent {
+		return false
+	}
+	name := c.Name
+	if f.sensor == absent {
+		name = strings.TrimLeft(strings.TrimPrefix(name, f.table.Columns[column-1].Name), " _.-")
+	}
+	if !ofUnits.MatchString(name) || f.rename(c.Heading) == "" {
+		return false
+	}
+	f.sensors[at].units = append(f.sensors[at].units, column)
+	return true
 }
 
 // readHeading reports whether a column has something of a sensor.

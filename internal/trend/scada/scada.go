@@ -281,21 +281,22 @@ func (f *File) value(row api.TrendRow, s *sensor) (none api.TrendRow, v trend.Va
 	return none, v, f.table.Oddf(s.columns[mean], twice, row.Sensor, row.Turbine)
 }
 
-// checkUnits is for a long file, whose headings' units can be checked only once a line names the sensor.
-func (f *File) checkUnits(s *sensor, name string, kind *catalog.Kind) error {
-	if f.sensor == absent {
-		return nil
-	}
-	for _, column := range append(s.columns[:], f.unit) {
-		unit := f.table.Text(column)
-		if column != absent && column != f.unit {
-			unit = f.table.Columns[column].Unit
-		}
-		if unit != "" && !lang.SameUnit(unit, kind.Unit) {
-			return f.table.Errorf(column, "the catalogue has %s in %q", name, kind.Unit)
+// checkUnits checks those that a line gives, and those of a long file's headings, for which a line must first name the sensor.
+func (f *File) checkUnits(s *sensor, name string, kind *catalog.Kind) (err error) {
+	check := func(column int, unit string) {
+		if err == nil && unit != "" && !lang.SameUnit(unit, kind.Unit) {
+			err = f.table.Errorf(column, "the catalogue has %s in %q", name, kind.Unit)
 		}
 	}
-	return nil
+	for _, column := range s.columns {
+		if column != absent && f.sensor != absent {
+			check(column, f.table.Columns[column].Unit)
+		}
+	}
+	for _, column := range s.units {
+		check(column, f.table.Text(column))
+	}
+	return err
 }
 
 // isUsable counts a value that is not, or has the table count it.
