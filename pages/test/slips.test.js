@@ -23,11 +23,11 @@ async function begin(...verdicts) {
 }
 
 /** Holds back some requests for as long as something is done. */
-async function holding(pattern, act) {
+async function holding(pattern, act, method) {
   let resolve;
   const promise = new Promise((done) => (resolve = done));
   let isHeld = true;
-  await page.route(pattern, (route) => (isHeld ? promise.then(() => route.continue()) : route.fallback()));
+  await page.route(pattern, (route) => (isHeld && (!method || route.request().method() === method) ? promise.then(() => route.continue()) : route.fallback()));
   await act();
   isHeld = false;
   resolve();
@@ -117,6 +117,44 @@ test("a case says which file was refused, and why it was not exported", async ()
   await page.route(/cases\/\w+\/export/, (route) => route.fulfill({ status: 503, json: { message: "there is no quorum" } }));
   await page.getByRole("link", { name: "Export the case" }).click();
   await see("There is no quorum");
+});
+
+test("a case keeps its saved words while its page is slow to load again", async () => {
+  const { id } = await site.api("POST", "/cases", { title: "ring", add: [all[3].id] }), cause = page.getByLabel("Cause");
+  await page.goto(`${site.hq}/cases/${id}`);
+  await cause.fill("Worn through.");
+  await holding(`**/api/v1/cases/${id}`, async () => {
+    await press("Save");
+    await see("Last changed by");
+    assert.equal(await cause.inputValue(), "Worn through.");
+    await cause.press("Control+End");
+    await page.keyboard.type(" Brushes too.");
+  }, "GET");
+  await press("Save");
+  await soon(async () => assert.equal((await site.api("GET", `/cases/${id}`)).cause, "Worn through. Brushes too."));
+});
+
+test("a slow answer about a case closes no other dialog", async () => {
+  await page.goto(`${site.hq}/alerts/${all[4].id}`);
+  await press("Case…");
+  await holding("**/api/v1/cases/*", async () => {
+    await dialog().getByRole("button", { name: /^ring/ }).click();
+    await page.keyboard.press("Escape");
+    await press("Acknowledge…");
+    await dialog().getByLabel("Note (optional)").fill("On its way");
+  });
+  await page.locator(".case-tag", { hasText: "ring" }).first().waitFor();
+  assert.equal(await dialog().getByLabel("Note (optional)").inputValue(), "On its way");
+  await page.keyboard.press("Escape");
+});
+
+test("typing one day on Trends leaves the other as it was", async () => {
+  await page.goto(`${site.hq}/trends`);
+  const from = page.getByLabel("From", { exact: true }), to = page.getByLabel("To", { exact: true });
+  await to.fill("2020-12-20");
+  await from.fill("2020-12-01");
+  await to.pressSequentially("01062021");
+  assert.deepEqual([await from.inputValue(), await to.inputValue()], ["2020-12-01", "2021-01-06"]);
 });
 
 test("choosing a turbine on Events also searches for what has been typed", async () => {

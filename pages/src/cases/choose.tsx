@@ -1,6 +1,6 @@
 // Puts alerts into a case, in two presses: one for the dialog, and one for the case.
 import type { VNode } from "preact";
-import { useMemo, useState } from "preact/hooks";
+import { useMemo, useRef, useState } from "preact/hooks";
 import { call, newKey, query, useLoad } from "../lib/api";
 import { Field, FormDialog, Problem, useAction } from "../lib/parts";
 import { useSite } from "../lib/site";
@@ -20,17 +20,17 @@ function ChooseDialog({ alerts }: { alerts: Alert[] }): VNode {
   const [words, setWords] = useState("");
   const { farm, turbine } = alerts[0], add = alerts.map((a) => a.id), key = useMemo(newKey, []);
   const { data, error } = useLoad<CasePage>(`/cases${query({ farm, closed: "false", words })}`, { keep: true });
-  const joining = useAction();
+  const joining = useAction(), titleBox = useRef<HTMLInputElement>(null);
   const isNear = (c: Case): number => Number(c.turbines.includes(turbine ?? 0));
   const join = (c: Case) => joining.run(async () => {
     await call("PATCH", `/cases/${c.id}`, { add });
     casesChanged();
-    showDialog();
+    if (titleBox.current) showDialog(); // Or else it has been closed, and another may be open.
   });
   const open = ({ title, follow }: Record<string, string>) => call("POST", "/cases", { title, follow: !!follow, add, key }).then(casesChanged);
   return (
     <FormDialog title={`Put ${count(alerts.length, "alert")} into a case`} verb="Open a new case" act={open} disabled={joining.busy}>
-      <Field label="Title of a new case"><input name="title" defaultValue={titleFor(alerts)} maxLength={200} required /></Field>
+      <Field label="Title of a new case"><input ref={titleBox} name="title" defaultValue={titleFor(alerts)} maxLength={200} required /></Field>
       <label><input type="checkbox" name="follow" /> Take in later alerts of the same turbine and rule</label>
       <Problem error={joining.error ?? error} />
       {(words || (data?.cases.length ?? 0) > 6) && (

@@ -1,5 +1,6 @@
 // One case: its words, its alerts, its files and its export.
 import type { VNode } from "preact";
+import { useState } from "preact/hooks";
 import { Condition, SnapshotState } from "../alerts/condition";
 import { Asked } from "../byhand/list";
 import { call, useLoad } from "../lib/api";
@@ -7,7 +8,7 @@ import { useDraft } from "../lib/drafts";
 import { Card, Conflict, Field, FormDialog, Problem, SeverityMark, Unsaved, useAction, useMore } from "../lib/parts";
 import { go, useTitle } from "../lib/router";
 import { useSite } from "../lib/site";
-import type { Alert, CaseDetail, CaseRequest } from "../lib/types";
+import type { Alert, Case, CaseDetail, CaseRequest } from "../lib/types";
 import { count, place, ruleName, turbinesOf, valueOf, what, when } from "../lib/words";
 import { sizeOf } from "./choose";
 import { Evidence, Files } from "./files";
@@ -15,6 +16,8 @@ import { CaseState } from "./list";
 
 const labels = { title: "Title", work_order: "Work order", cause: "Cause", note: "Private note" };
 type Text = keyof typeof labels;
+
+const wordsOf = ({ title, work_order, cause, note, version }: Case): Pick<Case, Text | "version"> => ({ title, work_order, cause, note, version });
 
 interface Part { of: CaseDetail; change(request: CaseRequest): Promise<void> }
 
@@ -105,11 +108,13 @@ function Alerts({ of: c, change }: Part): VNode {
 
 export function CasePage({ id }: { id: string }): VNode {
   const { operates, writesRules, showDialog } = useSite();
-  const { data: c, error, reload } = useLoad<CaseDetail>(`/cases/${id}`, { every: 3000 });
+  const { data: loaded, error, reload } = useLoad<CaseDetail>(`/cases/${id}`, { every: 3000 });
+  const [saved, setSaved] = useState<Case>();
+  const c = loaded && saved?.id === id && saved.version > loaded.version ? { ...loaded, ...wordsOf(saved) } : loaded;
   const action = useAction();
   useTitle(c?.title ?? "Case");
   if (!c || error?.status === 404) return <Problem error={error} />;
-  const change = (request: CaseRequest): Promise<void> => call<void>("PATCH", `/cases/${id}`, request).finally(reload);
+  const change = (request: CaseRequest): Promise<void> => call<Case>("PATCH", `/cases/${id}`, request).then(setSaved).finally(reload);
   const toggle = (label: string, request: CaseRequest) => <button class="small" disabled={action.busy} onClick={() => action.run(() => change(request))}>{label}</button>;
   const remove = (): void => showDialog(
     <FormDialog title="Delete this case" verb="Delete case" act={() => call("DELETE", `/cases/${id}`).then(() => go("/cases"))}><p>Its words and its {count(c.files.length, "file")} will be gone for good. Its alerts stay.</p></FormDialog>,

@@ -44,15 +44,17 @@ export function SensorField({ label, sensors, sensor = "", none, eager, choose }
   );
 }
 
-function Day({ label, date, choose }: { label: string; date: string; choose(date: string): void }): VNode {
-  return <Field label={label}><input ref={useValue(date)} type="date" min="1971-01-01" max="2199-12-31" required onInput={(e) => e.currentTarget.validity.valid && choose(e.currentTarget.value)} /></Field>;
+function Day({ label, date, choose, focus }: { label: string; date: string; choose(date: string): void; focus(has: boolean): void }): VNode {
+  return <Field label={label}><input ref={useValue(date)} type="date" min="1971-01-01" max="2199-12-31" required onFocus={() => focus(true)} onBlur={() => focus(false)} onInput={(e) => e.currentTarget.validity.valid && choose(e.currentTarget.value)} /></Field>;
 }
 
-/** Both days are included. One that passes the other takes it along. */
-export function Days({ span: [since, until], zone, choose }: { span: Range; zone: string; choose(span: Range): void }): VNode {
+/** Both days are included. One that passes the other takes it along, and lets it go again if it comes back while it is typed. */
+export function Days({ span, zone, choose }: { span: Range; zone: string; choose(span: Range): void }): VNode {
+  const [atFocus, setAtFocus] = useState<Range>(), [since, until] = atFocus ?? span;
+  const focus = (has: boolean): void => setAtFocus(has ? span : undefined);
   const from = (date: string): void => choose([startOfDay(date, zone), startOfDay(date, zone) < until ? until : startOfDay(date, zone, 1)]);
   const to = (date: string): void => choose([startOfDay(date, zone, 1) > since ? since : startOfDay(date, zone), startOfDay(date, zone, 1)]);
-  return <><Day label="From" date={onClocks(since, zone).slice(0, 10)} choose={from} /><Day label="To" date={onClocks(until - 1, zone).slice(0, 10)} choose={to} /></>;
+  return <><Day label="From" date={onClocks(span[0], zone).slice(0, 10)} choose={from} focus={focus} /><Day label="To" date={onClocks(span[1] - 1, zone).slice(0, 10)} choose={to} focus={focus} /></>;
 }
 
 /** The catalogue has no zones, so the browser keeps the one that was last chosen for a farm. */
