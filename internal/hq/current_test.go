@@ -3,6 +3,8 @@ package hq_test
 import (
 	"net/http"
 	"net/http/httptest"
+	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -73,6 +75,19 @@ func TestALoneMachineWithAFullDiskSaysSoAndStillAnswers(t *testing.T) {
 		time.Sleep(time.Minute)
 		if m.status("/readyz") != http.StatusServiceUnavailable || m.status("/api/v1/alerts") != http.StatusUnauthorized {
 			r.Errorf("it is not ready because %v, and not current because %v", m.Ready(), m.Current(r.Context()))
+		}
+	})
+}
+
+func TestAMachineWithAFullDiskIsNotCalledDown(t *testing.T) {
+	inBubble(t, 3, 1, func(r *rig) {
+		leader, full := r.roles()
+		full.disk.SetFree(1 << 20)
+		time.Sleep(2 * time.Minute)
+		machines := must.Get(leader.Fleet(r.Context())).HQ
+		m := machines[slices.IndexFunc(machines, func(m records.EdgeHealth) bool { return m.Name == full.name })]
+		if m.State == "down" || !strings.Contains(strings.Join(m.Problems, " "), "full") {
+			r.Errorf("the others say %+v", m)
 		}
 	})
 }

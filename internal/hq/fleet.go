@@ -39,16 +39,18 @@ func (h *HQ) heartbeat() {
 			return
 		}
 	}
+	hasMarked := false
 	for pause := time.Duration(0); chans.Sleep(h.ctx, pause); {
 		if pause = watchEvery; !h.archive.Ready() {
 			continue
 		}
-		var b archive.Batch
+		b := archive.Batch{Vital: true} // Or a machine with a full disk would pass for one that is down.
 		record.At, record.Problems = sample.Now(), h.problems()
 		index.Set(&b, index.Machines.Named(h.opts.Settings.Name), record)
 		if h.write(h.ctx, &b) == nil { // The others see a failure by this record's age.
 			h.hasSaidRelease.Store(true)
 		}
+		hasMarked = hasMarked || h.archive.MarkStart(h.ctx) == nil
 		_ = h.finishUpgradeIfDue(h.ctx) // It is tried again at the next beat.
 		if pause = time.Duration(recordEvery); h.view() == nil {
 			h.load()

@@ -188,7 +188,7 @@ func (s *session) newRow(a *records.Alert, pending *index.Row) (*index.Row, erro
 		return row, nil
 	}
 	switch _, _, err := s.hq.ruleOf(a); {
-	case isUnknown(err) && (a.Resent || s.hq.restoredLately()) && len(row.Revisions) == 0:
+	case isUnknown(err) && (a.Resent || s.mayBeAhead.Load() || s.hq.restoredLately()) && len(row.Revisions) == 0:
 		row.Open = false // It gets no record until its farm has been asked for the rule.
 	case isUnknown(err):
 		// Nobody can say what its snapshot should hold, but the alert must not vanish.

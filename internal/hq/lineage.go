@@ -25,8 +25,13 @@ func (h *HQ) noticeRestore() error {
 		if _, err := restore.SealKey(h.archive, b); err != nil { // Any disk image then has it.
 			return err
 		}
+		farms, err := index.All[index.Farm](h.archive, index.Farms.Range())
+		life := h.lifeNow()
+		for _, farm := range farms {
+			life.Heard = max(life.Heard, farm.Value.LastContact)
+		}
 		return h.changePolicy(b, func(policy *model.Policy) error {
-			return errors.Join(restore.Notice(b, old, h.lifeNow(), config, policy, self), h.closeUnwatchedLinks(b, policy.Webhooks))
+			return errors.Join(err, restore.Notice(b, old, life, config, policy, self), h.closeUnwatchedLinks(b, policy.Webhooks))
 		})
 	})
 }

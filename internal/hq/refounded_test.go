@@ -85,7 +85,7 @@ func TestAPendingAlertThatItsFarmDeclinesGetsASnapshot(t *testing.T) {
 	})
 }
 
-// After a disk image, nothing yet says that the rule is to be had, so the alert first gets an empty record.
+// After a disk image, a farm that runs no configuration doesn't show that the rule is to be had, so the alert first gets an empty record.
 func TestAFarmGivesBackTheRuleThatARestoreHasLost(t *testing.T) {
 	goingBack(t, func(r *rig, keep func() func()) {
 		goBack := keep()
@@ -109,6 +109,37 @@ func TestAFarmGivesBackTheRuleThatARestoreHasLost(t *testing.T) {
 		}
 		if rules := r.any().Config().Rules; len(rules) > 0 {
 			r.Errorf("these are in force: %+v", rules)
+		}
+	})
+}
+
+func TestAnAlertGetsNoEmptyRecordWhileItsFarmMayProveToBeAhead(t *testing.T) {
+	goingBack(t, func(r *rig, keep func() func()) {
+		goBack := keep()
+		lost := r.rule(oilRule)
+		ran := r.any().Config().Version
+		goBack()
+		f, scope := r.farm(1), r.alert(lost, 1, 1, sample.Now())
+		f.connect(r.any(), records.Hello{Release: records.Release, Config: ran})
+		f.send(records.Up{Alerts: []records.Alert{*scope.Alert}, Pieces: r.pieces(scope, 1, always)})
+		f.giveBack(lost)
+		f.awaitVerdict(scope, records.Complete, 1, time.Minute)
+	})
+}
+
+func TestARulesHistorySaysWhatARestoreMayHaveLost(t *testing.T) {
+	inBubble(t, 1, 1, func(r *rig) {
+		rule := r.rule(oilRule)
+		time.Sleep(time.Hour)
+		began := sample.Now()
+		r.connected(1).wait(time.Minute)
+		saved, ended := r.backup(), sample.Now()
+		time.Sleep(time.Hour)
+		r.restore(saved)
+		time.Sleep(time.Second)
+		history := must.Get(r.any().RuleHistory(r.Context(), rule.ID))
+		if lost := history[len(history)-1].LostAfter; lost < began || lost > ended {
+			r.Errorf("it has lost what came after %v, and the backup is of %v", lost, ended)
 		}
 	})
 }

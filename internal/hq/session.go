@@ -77,6 +77,7 @@ type session struct {
 	heard          atomic.Int64  // The time of the last message.
 	actionsChanged atomic.Bool
 	piecesStored   atomic.Bool
+	mayBeAhead     atomic.Bool // The farm runs a configuration that has yet to be compared, so it may show that headquarters has gone back.
 	hasRules       atomic.Bool // The farm has been asked for all the lost rules of its alerts.
 }
 
@@ -233,6 +234,7 @@ func (s *session) handle(data []byte, cost int64) error {
 	if up.Hello != nil {
 		s.introduce.Do(func() {
 			s.hello = up.Hello
+			s.mayBeAhead.Store(up.Hello.Config != 0)
 			close(s.introduced)
 		})
 	}
@@ -365,6 +367,7 @@ func (s *session) welcome(hello *records.Hello) error {
 		return err
 	}
 	s.work.Go(func() {
+		defer s.mayBeAhead.Store(false)
 		if err := s.agree(hello, before); err != nil {
 			s.end(fmt.Errorf("compare configurations: %w", err))
 		}

@@ -169,3 +169,15 @@ func TestACasesFilesAreMarkedSoThatUnzipKeepsTheirNames(t *testing.T) {
 		}
 	}
 }
+
+func TestACaseDoesNotSayThatARuleWatchedThroughWhatARestoreHasLost(t *testing.T) {
+	s := newPastCase(t)
+	s.backend.With(func(state *webtest.State) {
+		restored := state.History[0]
+		restored.What, restored.LostAfter, restored.At = model.RuleRechecked, (s.start + 1).Start(), (s.start + 2).Start()
+		state.History = append(state.History, restored)
+	})
+	if got, _, _ := s.evidence(3); !slices.Equal(got, []string{"watching", "not known", "watching"}) {
+		t.Errorf("it says %q", got)
+	}
+}

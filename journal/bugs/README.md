@@ -1190,3 +1190,12 @@ With "No wrong answer", what is left concerns only tests, cost or reach. Open on
 | [seed-77937006](seed-77937006.md) | a batch gateway speaks for a field gateway's switch under its new id | Mended |
 | [ridge-1](ridge-1.md) | beside what a budget has dropped, healthy sensors are `source_silent` | Mended |
 | [second-title](second-title.md) | another turbine's export, joined on with no header, was taken for the first's | Mended |
+| [keeper-1](keeper-1.md) | a lone HQ whose disk was filled to the last byte paged nobody | Mended |
+| [keeper-2](keeper-2.md) | Windows-1252 was read only at a cell's ends | Mended |
+| [keeper-3](keeper-3.md) | four forms of file were imported as wrong trends | Mended |
+| [keeper-4](keeper-4.md) | an HQ machine with a full disk was called down | Mended |
+| [keeper-5](keeper-5.md) | after a disk image, an alert of a lost rule got two needless partial records | Mended |
+| [keeper-6](keeper-6.md) | three slips of the pages lost what was typed | Mended |
+| [keeper-8](keeper-8.md) | an HQ that was put back from a disk image backed up over its later backups | Mended |
+| [keeper-9](keeper-9.md) | a signed case said that a rule watched through time whose changes a restore had lost | Mended |
+| [keeper-11](keeper-11.md) | after a disk image, `backup` replaced a folder's later backup | Mended |

@@ -134,10 +134,12 @@
 //     recordings, and HQ's policy the budget.
 //   - Cases: Its version is the index's. From 0.6.0, a record each, and their files in parts of 1 MiB. A case's export
 //     has windsnap_case, 1.
+//   - Starts: Its version is the index's. From 0.7.0, a key for each start of an HQ machine, with the index at which it
+//     was written. A backup that lacks one from before its own index is of another history.
 //   - Backup: Its version is the index's. packs, and index.dump: the index in key order, as numbered and checksummed
 //     chunks. That is renamed into place last. Also trends, and from 0.5.0 trends.days, a record of their days.
 //   - Backup in a bucket: Version 1, and the index's. backups/TIME_FLEET_KEY is a record of its parts' names and the
-//     authority and, from 0.5.0, their sizes and the site that made it. parts/KEY/NAME is a pack, or a run of the
+//     authority and, from 0.5.0, their sizes and the site that made it, from 0.7.0 with its count of backups. parts/KEY/NAME is a pack, or a run of the
 //     index: keys and values, each after its length as a varint. Each is zstd under AES-256-GCM, bound to its name.
 //     scrypt makes the keys from the passphrase and FLEET.
 //   - An export: Version 3. windsnap_export in its manifest.json. From 0.6.0, manifest.sig signs that, by signer.pem.

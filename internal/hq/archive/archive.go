@@ -166,7 +166,7 @@ func (a *Archive) start() error {
 	a.group, err = ledger.Open(ledger.Config{
 		Name: cfg.Name, Peers: cfg.Peers, Join: cfg.Join, Dir: cfg.FS.PathJoin(cfg.Dir, ledgerDir),
 		FS: cfg.FS, Net: cfg.Net, Log: cfg.Log, Machine: machine{a},
-		LogBytes: cfg.logBytes, Lazy: true, Seeded: a.state.Applied > 0, Mixed: true,
+		LogBytes: cfg.logBytes, Spare: ballastStep, Lazy: true, Seeded: a.state.Applied > 0, Mixed: true,
 	})
 	if err != nil {
 		return err

@@ -6,7 +6,7 @@ import (
 	"github.com/windsnap/windsnap/internal/net/ledger"
 )
 
-// A machine can't start without writing its ledger's log anew, and a little more. So it sets
+// A machine can't start, or go on after a failed write, without writing its ledger's log anew, and a little more. So it sets
 // that much of its disk aside, and ballastStep to grow by, for when something else has filled the rest.
 const ballastName, ballastStep = "ballast", 8 << 20
 
@@ -14,11 +14,10 @@ func (a *Archive) roomToStart() int64 {
 	return ledger.LogSize(a.cfg.FS, a.cfg.FS.PathJoin(a.cfg.Dir, ledgerDir)) + ballastStep
 }
 
-// dropBallast makes room for a start, if there is none.
-func (a *Archive) dropBallast() {
-	if free, reserve := a.space(); reserve > 0 && free < a.roomToStart() {
-		_ = a.cfg.FS.Remove(a.cfg.FS.PathJoin(a.cfg.Dir, ballastName)) // It may have gone at the last start.
-	}
+// dropBallast makes that room if there is none, and reports whether the ballast has just gone.
+func (a *Archive) dropBallast() bool {
+	free, reserve := a.space()
+	return reserve > 0 && free < a.roomToStart() && a.cfg.FS.Remove(a.cfg.FS.PathJoin(a.cfg.Dir, ballastName)) == nil
 }
 
 // keepBallast sets the space aside once it is to spare.

@@ -26,6 +26,19 @@ func TestAMachineWithAFullDiskMakesRoomToStart(t *testing.T) {
 	})
 }
 
+func TestARunningMachineMakesRoomWhenItsLogCannotBeWritten(t *testing.T) {
+	running(t, 1, func(c *cluster) {
+		n := c.nodes[0]
+		hasBallast := func() bool { return len(n.files(ballastName)) == 1 }
+		c.eventually(time.Minute, "space is set aside", hasBallast)
+		n.disk.SetFree(0)
+		go func() { _, _ = n.Write(c.Context(), &Batch{Vital: true, Set: []Pair{{Key: []byte("key")}}}) }()
+		c.eventually(2*careEvery, "it has made room", func() bool { return !hasBallast() })
+		n.disk.SetFree(memdisk.Capacity)
+		c.eventually(time.Minute, "space is set aside again", hasBallast)
+	})
+}
+
 func TestAMachineWithAFullDiskReplaysWhatItHadStored(t *testing.T) {
 	running(t, 1, func(c *cluster) {
 		n := c.nodes[0]

@@ -87,6 +87,9 @@ func (a *Archive) takeCare() {
 		case <-a.ctx.Done():
 			return
 		}
+		if a.group.Stalled() && a.dropBallast() {
+			c.ballast = 0
+		}
 		sound := a.group.Ready() && c.checkIndex()
 		if a.group.Strain(a.full() || !sound && a.group.Ready()); !sound {
 			wait = retryAfter / 4

@@ -1,6 +1,7 @@
 package archive
 
 import (
+	"bytes"
 	"encoding/binary"
 	"errors"
 	"fmt"
@@ -34,7 +35,12 @@ type chunk struct {
 type contents struct {
 	state  state
 	packs  map[packID]packRow
+	starts map[string]uint64 // See startKey. One that was cut short has zero.
 	behind bool
+}
+
+func newContents() contents {
+	return contents{packs: map[packID]packRow{}, starts: map[string]uint64{}}
 }
 
 func writeChunk(w io.Writer, c *chunk) error {
@@ -66,7 +72,7 @@ func writeDump(w io.Writer, r pebble.Reader, behind bool) error {
 
 // readDump hands each chunk, and the frame that held it, to take.
 func readDump(r io.Reader, seen *contents, take func(c *chunk, frame []byte) error) error {
-	*seen = contents{packs: map[packID]packRow{}}
+	*seen = newContents()
 	for n := 0; ; n++ {
 		frame, err := mtls.ReadFrame(r, nil, maxFrame)
 		if err != nil {
@@ -96,6 +102,7 @@ func readDump(r io.Reader, seen *contents, take func(c *chunk, frame []byte) err
 }
 
 func (s *contents) learn(pairs []Pair) (err error) {
+	starts := userKey([]byte(startKey))
 	for _, p := range pairs {
 		switch {
 		case len(p.Key) == 1 && p.Key[0] == stateSpace:
@@ -104,6 +111,10 @@ func (s *contents) learn(pairs []Pair) (err error) {
 			var row packRow
 			err = records.Unmarshal(p.Value, &row)
 			s.packs[packOfKey(p.Key)] = row
+		case bytes.HasPrefix(p.Key, starts):
+			if s.starts[string(p.Key)] = 0; len(p.Value) == 8 {
+				s.starts[string(p.Key)] = binary.BigEndian.Uint64(p.Value)
+			}
 		}
 		if err != nil {
 			break

@@ -3,6 +3,9 @@ package archive
 import (
 	"bytes"
 	"cmp"
+	"context"
+	"crypto/rand"
+	"encoding/binary"
 	"errors"
 	"fmt"
 	"hash/crc32"
@@ -18,12 +21,27 @@ import (
 // other pieces, whose checksums are all good. So a backup goes by what its packs hold, and not by their names.
 var errOtherHistory = errors.New("holds a newer backup, or one from another headquarters, or from before a restore or a disk image was put back, or one whose packs were laid out otherwise during an upgrade; back up to a new folder")
 
+// startKey begins the key of each start of a machine. Its value is the index at which it was first written.
+// No table of the callers' begins so.
+const startKey = "\x00start"
+
+// MarkStart must be called at each start, so that a backup can tell if this machine has gone on from an earlier disk.
+func (a *Archive) MarkStart(ctx context.Context) error {
+	key := []byte(startKey + rand.Text())
+	at, err := a.Write(ctx, &Batch{Vital: true, Set: []Pair{{Key: key}}})
+	if err == nil {
+		_, err = a.Write(ctx, &Batch{Vital: true, Set: []Pair{{Key: key, Value: binary.BigEndian.AppendUint64(nil, at)}}})
+	}
+	return err
+}
+
 // checkFollows refuses a dump that can't have come after the one in a backup's folder.
 func checkFollows(disk vfs.FS, path string, next *contents) error {
 	var earlier contents
-	errEnough := errors.New("the rest is pieces and records")
+	var hasPacks bool
+	errEnough := errors.New("the rest is records")
 	err := readDumpFile(disk, path, &earlier, func(c *chunk, _ []byte) error {
-		if c.Last || c.Pairs[len(c.Pairs)-1].Key[0] > packSpace {
+		if hasPacks = c.Last || c.Pairs[len(c.Pairs)-1].Key[0] > packSpace; c.Last || bytes.Compare(c.Pairs[len(c.Pairs)-1].Key, userKey([]byte{1})) > 0 {
 			return errEnough
 		}
 		return nil
@@ -31,13 +49,18 @@ func checkFollows(disk vfs.FS, path string, next *contents) error {
 	if errors.Is(err, errVersion) {
 		return fmt.Errorf("holds a backup in %w", err)
 	}
-	if !errors.Is(err, errEnough) {
+	if !hasPacks {
 		return nil // There is no backup to spoil.
 	}
 	was, is := earlier.state, next.state
 	filled := cmp.Or(cmp.Compare(is.Pack, was.Pack), next.packs[is.Pack].Size-earlier.packs[was.Pack].Size)
 	if was.Group != is.Group || was.Applied > is.Applied || filled < 0 {
 		return errOtherHistory
+	}
+	for start, at := range next.starts {
+		if _, isKnown := earlier.starts[start]; !isKnown && at != 0 && at <= was.index() && errors.Is(err, errEnough) {
+			return errOtherHistory
+		}
 	}
 	return nil
 }

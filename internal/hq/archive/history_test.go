@@ -42,3 +42,32 @@ func TestABackupIsNotMixedWithWhatFollowsADiskImage(t *testing.T) {
 		})
 	}
 }
+
+func TestABackupOfRecordsAloneIsNotReplacedAfterADiskImage(t *testing.T) {
+	running(t, 1, func(c *cluster) {
+		n, saved := c.nodes[0], memdisk.New()
+		startOn := func(disk *memdisk.Disk, records int) {
+			n.crash(nil)
+			n.disk = disk
+			c.startAll()
+			c.must(n.MarkStart(c.Context()))
+			for i := range records {
+				c.must(n.try(&Batch{Set: []Pair{{Key: []byte("case"), Value: fmt.Append(nil, i)}}}))
+			}
+		}
+		n.fill(0, 10)
+		image := n.disk.Crash(nil)
+		for range 3 {
+			startOn(n.disk.Crash(nil), 10)
+			_, err := c.backup(saved)
+			c.must(err)
+		}
+		startOn(image, 100)
+		for range 2 {
+			if _, err := c.backup(saved); !errors.Is(err, errOtherHistory) {
+				c.Errorf("after the image, the backup says %v", err)
+			}
+			startOn(n.disk.Crash(nil), 1)
+		}
+	})
+}

@@ -60,7 +60,7 @@ func (a *Archive) GiveParts(ctx context.Context, to PartTaker) (Parts, error) {
 	if err := a.Barrier(ctx); err != nil {
 		return Parts{}, err
 	}
-	g := giver{Archive: a, to: to, parts: Parts{Packs: map[packID]PartName{}}, seen: contents{packs: map[packID]packRow{}}, sums: map[packID]uint64{}}
+	g := giver{Archive: a, to: to, parts: Parts{Packs: map[packID]PartName{}}, seen: newContents(), sums: map[packID]uint64{}}
 	var failure error // The index is not to blame for it.
 	err := a.atOneMoment(func(r pebble.Reader) error {
 		if err := scan(r, Range{}, false, func(key, value []byte) bool {

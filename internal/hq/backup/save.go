@@ -50,6 +50,9 @@ func (b *Bucket) Save(ctx context.Context, from *archive.Archive, trends *store.
 	if damage != nil && !errors.Is(damage, archive.ErrDamaged) {
 		return time.Time{}, damage
 	}
+	if err := c.Site.countBackup(ctx, from); err != nil {
+		return time.Time{}, err
+	}
 	named := made
 	if n := len(labels); n > 0 && !made.at.After(labels[n-1].at) { // A clock was wrong, and a restore takes the last name.
 		named.at = labels[n-1].at.Add(time.Millisecond)

@@ -2,6 +2,7 @@ package backup
 
 import (
 	"cmp"
+	"context"
 	"errors"
 	"slices"
 
@@ -17,6 +18,7 @@ type site struct {
 	Heard       sample.Time // From any farm, for the last time.
 	Floor       int         // That of restore.Lineage, which each restore raises.
 	HasPast     bool
+	Count       int `cbor:",omitempty"` // Of the backups that it has begun to store. A disk image lacks the later ones.
 	hasBackedUp bool
 }
 
@@ -33,7 +35,23 @@ func siteOf(a *archive.Archive) (s site, err error) {
 	}
 	last, lastErr := Last(a)
 	s.hasBackedUp = last != 0
-	return s, errors.Join(err, lastErr, farmsErr, lineageErr)
+	count, countErr := index.Get[int](a, countKey)
+	if count.Value != nil {
+		s.Count = *count.Value
+	}
+	return s, errors.Join(err, lastErr, farmsErr, lineageErr, countErr)
+}
+
+// countKey is apart from progress, which release 0.6.0 would write without it.
+var countKey = index.Backups.Named("count")
+
+// countBackup must come before that backup can be found in the bucket.
+func (s *site) countBackup(ctx context.Context, a *archive.Archive) error {
+	s.Count++
+	b := archive.Batch{Vital: true}
+	index.Set(&b, countKey, s.Count)
+	_, err := a.Write(ctx, &b)
+	return err
 }
 
 // mayFollow refuses to let a site's backup pass for newer than those in the bucket. That belongs to the site which the farms go to.
@@ -44,6 +62,8 @@ func (s site) mayFollow(earlier []site) error {
 			other.Heard = s.Heard
 		}
 		switch {
+		case other.Incarnation == s.Incarnation && other.Count > s.Count:
+			return errors.New("it holds backups that are later than this headquarters' disk, as after a disk image. Restore the last of those, or else name another folder in url")
 		case other.Incarnation == s.Incarnation:
 		case other.Incarnation == 0 && s.hasBackedUp: // Release 0.4.0 named no site.
 		case !s.HasPast && !hasBeenHere, cmp.Or(cmp.Compare(other.Heard, s.Heard), cmp.Compare(other.Floor, s.Floor)) > 0:

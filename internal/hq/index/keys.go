@@ -57,7 +57,7 @@ const (
 	Settings Table = 'F' // farm, version: model.SettingsChange.
 	Offsets  Table = 'c' // farm, turbine: the last records.Clock that an admin has set.
 	Machines Table = 'm' // name: a headquarters machine's own report.
-	Backups  Table = 'B' // When the last scheduled backup was, and which machine is taking one.
+	Backups  Table = 'B' // When the last scheduled backup was, which machine is taking one, and how many there have been.
 	Trends   Table = 'T' // Which headquarters machines have all the trends.
 	Leaving  Table = 'q' // ledger.Member.ID: the name of a headquarters machine whose retirement is decided. With "leave", whether the others have its data.
 

@@ -29,6 +29,8 @@ const (
 type Lineage struct {
 	Incarnation uint64
 	Authority   string `cbor:",omitempty"` // A digest of the key of the fleet's authority.
+	// Heard is when the archive last heard from a farm, if that was before it went back.
+	Heard sample.Time `cbor:"-"`
 	// The latest renumbering took the configuration from version Had to Floor.
 	At         sample.Time `cbor:",omitempty"`
 	Had, Floor int         `cbor:",omitempty"`
@@ -76,7 +78,11 @@ func floorAt(now sample.Time) int {
 func renumber(b *archive.Batch, life Lineage, config *records.Config) {
 	now := sample.Now()
 	floor := max(floorAt(now), config.Version+1)
-	index.PutEdit(b, config, newVersions(config, "restore", func(int) int { return floor }), floor)
+	e := newVersions(config, "restore", func(int) int { return floor })
+	for i := range e.Rules {
+		e.Rules[i].LostAfter = max(life.Heard, 1)
+	}
+	index.PutEdit(b, config, e, floor)
 	life.At, life.Had, life.Floor = now, config.Version, floor
 	index.Set(b, index.Lineage.Key(), life)
 }

@@ -132,7 +132,7 @@ func (g *Group) SyncCommit() (isQuick bool) {
 }
 
 func (g *Group) runDisk() {
-	file := logFile{fs: g.cfg.FS, path: g.cfg.FS.PathJoin(g.cfg.Dir, logName), version: g.cfg.protocol()}
+	file := logFile{fs: g.cfg.FS, path: g.cfg.FS.PathJoin(g.cfg.Dir, logName), version: g.cfg.protocol(), spare: g.cfg.Spare}
 	defer file.close()
 	for g.disk.wake.wait(g.ctx) {
 		w := g.nextWrite(&file.last)
@@ -218,6 +218,7 @@ type logFile struct {
 	file          vfs.File
 	version, salt uint32
 	size, synced  int
+	spare, room   int // The file has room up to that size.
 	last          record
 	buffer        []byte
 }
@@ -236,7 +237,7 @@ func (f *logFile) write(w *write) error {
 		f.salt = uint32(random())
 		data := appendFrame(appendHeader(nil, f.version, f.salt), f.salt, 0, &r)
 		f.file, err = durable.Replace(f.fs, f.path, data)
-		f.size = len(data)
+		f.size, f.room = len(data), 0
 	} else {
 		data := appendFrame(f.buffer[:0], f.salt, f.synced, &r)
 		if len(data) <= maxBatch {
@@ -249,6 +250,10 @@ func (f *logFile) write(w *write) error {
 	}
 	if w.sync {
 		f.synced = f.size
+	}
+	if err == nil && f.spare > 0 && f.room < f.size+f.spare/2 {
+		_ = f.file.Preallocate(int64(f.size), int64(f.spare)) // Not every file system can, nor a full one.
+		f.room = f.size + f.spare
 	}
 	f.last = record{Term: r.Term, Vote: r.Vote, Commit: r.Commit}
 	return err

@@ -75,6 +75,8 @@ type Config struct {
 	// LogBytes is how far the log grows between snapshots; 2 MiB if zero. Up to four times
 	// as much stays in memory, for members that are away or behind.
 	LogBytes int
+	// Spare is how many bytes of the disk the log sets aside beyond its end, so that it can go on for a while if that fills.
+	Spare int
 	// Burst is how long a full log waits for a burst of commands to pass. Members then take their snapshots in turn, over as long again.
 	Burst time.Duration
 	// Lazy lets Open return before the Machine has been replayed.

@@ -170,7 +170,7 @@ func (w *witness) spans(rule int, span sample.Span) (out []export.Watching) {
 		cuts = append(cuts, p.Start())
 	}
 	for _, v := range w.versions {
-		cuts = append(cuts, v.At)
+		cuts = append(cuts, v.At, v.LostAfter)
 	}
 	for _, lost := range slices.Concat(w.status.Unjudged, w.status.LostDisks) {
 		cuts = append(cuts, lost.From, lost.To)
@@ -203,6 +203,8 @@ func (w *witness) at(v *version, t sample.Time) (state, reason string) {
 		return export.NotKnown, "headquarters lacks the rule's earlier history"
 	case v == nil:
 		return export.NotWatching, "the rule had not been written"
+	case w.mayHaveLostChanges(t):
+		return export.NotKnown, "a restore may have lost changes to the rule"
 	case v.What == model.RuleRemoved:
 		return export.NotWatching, "the rule had been removed"
 	case !v.covers:
@@ -219,6 +221,11 @@ func (w *witness) at(v *version, t sample.Time) (state, reason string) {
 		return export.NotKnown, "an import changed its sensors within these ten minutes, so their counts of samples don't tell"
 	}
 	return v.bySamples(trend.PeriodOf(t))
+}
+
+func (w *witness) mayHaveLostChanges(t sample.Time) bool {
+	next := slices.IndexFunc(w.versions, func(v version) bool { return v.At > t })
+	return next >= 0 && w.versions[next].LostAfter != 0 && w.versions[next].LostAfter <= t
 }
 
 // isRedeclared reports whether a version's inputs had another rate or count, or were not there, for some of a period.

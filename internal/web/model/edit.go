@@ -22,6 +22,8 @@ type RuleChange struct {
 	What string // One of the constants below.
 	By   string
 	At   sample.Time
+	// LostAfter, if set, says that changes between then and At may have been lost, by a restore.
+	LostAfter sample.Time `cbor:",omitempty"`
 	// Rewords is the rule of which this is a later wording, that a farm has given back and the catalogue can't run.
 	Rewords int `cbor:",omitempty"`
 }
