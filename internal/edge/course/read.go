@@ -31,6 +31,7 @@ type job struct {
 	cat    *catalog.Catalog
 	farm   int
 	seen   uint64
+	at     sample.Time // When its alerts were taken from the ledger. One may have ended since.
 	drafts []*draft
 }
 
@@ -76,7 +77,7 @@ func (f *Follower) due(farm *state.State, now sample.Time) (jobs []*job) {
 			continue
 		}
 		if byTask[task] == nil {
-			byTask[task] = &job{cond: &rule.Plan.Condition, cat: cat, farm: farm.Farm, seen: farm.LateAt}
+			byTask[task] = &job{cond: &rule.Plan.Condition, cat: cat, farm: farm.Farm, seen: farm.LateAt, at: now}
 			jobs = append(jobs, byTask[task])
 		}
 		byTask[task].drafts = append(byTask[task].drafts, newDraft(id, alert, was, &rule.Plan.Condition))
@@ -115,7 +116,7 @@ func (f *Follower) read(ctx context.Context, j *job) (curves []state.ReadCurve) 
 	var todo sample.Spans
 	now := sample.Now()
 	for _, d := range j.drafts {
-		d.plan(now)
+		d.plan(j.at)
 		for _, span := range d.todo {
 			todo.Put(sample.Span{From: span.From - d.holds() - j.cond.LookBack(), To: span.To})
 		}

@@ -1,6 +1,7 @@
 package course
 
 import (
+	"cmp"
 	"context"
 	"encoding/binary"
 	"math"
@@ -71,6 +72,7 @@ func (r *rig) readAt(at sample.Time) records.Curve {
 	time.Sleep(time.Duration(r.t0 + at - sample.Now()))
 	f := New(Options{Fetch: r.fetch})
 	j := r.job
+	j.at = cmp.Or(j.at, sample.Now())
 	j.drafts = []*draft{newDraft(1, new(r.alert), r.was, j.cond)}
 	read := f.read(r.Context(), &j)
 	if len(read) != 1 {
@@ -142,6 +144,15 @@ func TestACurveEndsWhereItsAlertTurnsOutToHave(t *testing.T) {
 		curve := r.readAt(710 * second)
 		r.want("worst", curve.Worst, 555*second, 485)
 		r.want("latest", curve.Latest, 555*second, 485)
+	})
+}
+
+func TestAReadingThatHasWaitedGoesNoFurtherThanItsAlertWasKnownToLast(t *testing.T) {
+	withRig(t, "alert if above 30", 101*second, hill, func(r *rig) {
+		r.job.at = r.t0 + 200*second
+		if got := r.readAt(400 * second).Span.To; got != r.job.at-settled {
+			t.Errorf("it reads on to %v s", (got - r.t0).Seconds())
+		}
 	})
 }
 
