@@ -189,6 +189,19 @@ func (s *scheduler) outdated(piece *records.Piece, edition uint64) (spans sample
 	return spans
 }
 
+// noteTakenBack takes a piece that is being sent.
+func (sh *shipped) noteTakenBack(piece *records.Piece, edition uint64) {
+	if spans := piece.Doubted(); len(spans) > 0 {
+		sh.takenBack, sh.takenBackIn = sh.takenBack.Union(spans), max(sh.takenBackIn, edition)
+	}
+}
+
+// isPassedOver reports whether headquarters would keep such a gap in place of a piece's samples.
+// A recorder hands a span over only once, so the next pull has it recorded anew.
+func (sh *shipped) isPassedOver(piece *records.Piece, edition uint64) bool {
+	return edition < sh.takenBackIn && slices.ContainsFunc(piece.Filled(), sh.takenBack.Meets)
+}
+
 // noteLost takes a piece of a span that headquarters has filled. Where the farm now blames
 // the source for a gap, it has in truth lost what it once sent. The caller holds s.mu.
 func (s *session) noteLost(piece *records.Piece) {

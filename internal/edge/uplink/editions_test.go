@@ -161,3 +161,23 @@ func TestAnOpenGapThatWasOutOfDateIsFilledOnlyOnce(t *testing.T) {
 		t.Errorf("it sends again %+v", d.sent)
 	}
 }
+
+// Another edge's recorder may still have the span from before. Headquarters would store that, and pass it over.
+func TestAnEarlierEditionDoesNotFillAGapThatTookValuesBack(t *testing.T) {
+	d := drive(sample.Minute, nil, cutOf("a", 1, 0, 1))
+	p := d.ask()[0]
+	piece := records.Piece{Group: p.group, Span: p.span, Gaps: []records.Gap{{Span: p.span, Reason: records.EdgesAway, Open: true, Doubted: true}}}
+	d.pulled(p, &piece, lateEdition, d.now)
+	d.saved(&piece, lateEdition)
+	piece.Gaps = nil
+	for _, edition := range []uint64{lateEdition - 1, lateEdition} {
+		d.now += 2 * second
+		pulls := d.ask()
+		if len(pulls) != 1 || pulls[0].span != p.span {
+			t.Fatalf("before edition %d, it pulls %v", edition, pulls)
+		}
+		if isSent := d.pulled(pulls[0], &piece, edition, d.now); isSent != (edition == lateEdition) {
+			t.Fatalf("edition %d is sent: %v", edition, isSent)
+		}
+	}
+}

@@ -133,6 +133,9 @@ type shipped struct {
 	gapped  sample.Spans  // Where a piece of those last had gaps.
 	told    []records.Gap // Open gaps that have been sent.
 	open    sample.Spans  // Those of them that headquarters has saved.
+	// takenBack is where gaps have been sent that take back restated values, in editions up to takenBackIn.
+	takenBack   sample.Spans
+	takenBackIn uint64
 	// inherited is where an earlier connection's last word was not_dated. It lasts until this one says anything of that time.
 	inherited []records.Gap
 	// endedThrough is the last end of a window that has been watched for lateness.
@@ -511,7 +514,7 @@ func (s *scheduler) failed(p *pull, asked sample.Time) {
 // pulled notes a piece, and reports whether it says anything that has not been sent.
 func (s *scheduler) pulled(p *pull, piece *records.Piece, edition uint64, now sample.Time) bool {
 	delete(s.pulls, p)
-	if sh := s.group(p.group); sh.awaitsSeam(piece, now) || !p.doubted && sh.awaitsNeighbour(piece, now) {
+	if sh := s.group(p.group); sh.isPassedOver(piece, edition) || sh.awaitsSeam(piece, now) || !p.doubted && sh.awaitsNeighbour(piece, now) {
 		s.retry(p, sample.Spans{p.span}, now+sample.Second)
 		return false
 	}
@@ -550,6 +553,7 @@ func (s *scheduler) pulled(p *pull, piece *records.Piece, edition uint64, now sa
 	if news {
 		sh.unanswered = append(sh.unanswered, sentPiece{piece.Span, edition})
 		s.noteSeams(piece.Seams(), edition)
+		sh.noteTakenBack(piece, edition)
 	}
 	return news
 }
@@ -603,7 +607,7 @@ func (s *scheduler) forget(wanted sample.Spans) {
 	for g, sh := range s.groups {
 		sh.taken, sh.saved, sh.open = sh.taken.Minus(unwanted), sh.saved.Minus(unwanted), sh.open.Minus(unwanted)
 		sh.filled, sh.doubted = sh.filled.Minus(unwanted), sh.doubted.Minus(unwanted)
-		sh.gapped = sh.gapped.Minus(unwanted)
+		sh.gapped, sh.takenBack = sh.gapped.Minus(unwanted), sh.takenBack.Minus(unwanted)
 		sh.forgetByHand(unwanted)
 		sh.closeSeams(unwanted, math.MaxUint64)
 		sh.retries = slices.DeleteFunc(sh.retries, func(r retry) bool { return len(r.spans.Minus(unwanted)) == 0 })
