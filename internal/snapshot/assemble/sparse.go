@@ -30,7 +30,9 @@ func (t *Track) sparseHoles(list []stretch, want shape, found []Hole, own sample
 				isBefore = s.End <= note.From && (i+1 == len(list) || list[i+1].Start > note.To) && t.filled.Covers(sample.Span{From: s.End, To: note.To})
 				isAfter = s.Start > note.To && (i == 0 || list[i-1].End <= note.From) && t.filled.Covers(sample.Span{From: note.From, To: s.Start})
 			}
-			if isBefore && !t.filled.Meets(sample.Span{From: note.To, To: note.To + 1}) {
+			// With no later sample here, a piece that notes nothing may only have been recorded after the missing one came.
+			isLast := n < len(own) && i+1 == len(list)
+			if isBefore && (isLast || !t.filled.Meets(sample.Span{From: note.To, To: note.To + 1})) {
 				add(sample.Span{From: s.End, To: note.To}, meets(note))
 			}
 			if isAfter && !t.filled.Meets(sample.Span{From: note.From - 1, To: note.From}) {

@@ -36,3 +36,24 @@ func TestASilenceThatTheFarmNotesHoldsUntilItsSpanComesAgain(t *testing.T) {
 		}
 	}
 }
+
+// The sample came between the recording of two pieces. The second then notes nothing, and the first has yet to come again.
+func TestANotedSilenceHoldsThoughThePieceAfterItNotesNone(t *testing.T) {
+	l, rng := newLone(t, false), rand.New(rand.NewPCG(5, 6))
+	rows := changed(regular(100*ms, rel(-31*second, 31*second)), -sample.Hour, func(r *row) {
+		r.time, r.incarnation = r.time+20*ms+sample.Time(rng.Int64N(int64(40*ms))), sample.Unnumbered
+	})
+	rows = slices.DeleteFunc(rows, func(r row) bool { return !l.Window.Has(r.time+100*ms) || !l.Window.Has(r.time) })
+	last, border := rows[len(rows)-1].time, l.Window.To-ms
+	if border-last < 100*ms {
+		t.Fatalf("no sample is due in the %v before the border", border-last)
+	}
+	first := l.piece(sample.Span{From: l.Window.From, To: border}, rows)
+	first.Gaps = []records.Gap{records.NoteOn(0, 6, sample.Span{From: last + 50*ms, To: border}, records.Silent)}
+	stored := store{}
+	stored.add(l.place, first)
+	stored.add(l.place, l.piece(sample.Span{From: border, To: l.Window.To}, nil))
+	if assembled(t, l.Scope, stored).Complete() {
+		t.Error("it is complete")
+	}
+}
