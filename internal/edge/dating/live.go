@@ -39,8 +39,10 @@ type steadiness struct {
 }
 
 // steadyFrom returns that of the first of some beats. A backlog may pass through one lag twice, so beyond a first answer it must be met in between too.
-func steadyFrom(beats []*piece) steadiness {
+func steadyFrom(beats []*piece, step sample.Time) steadiness {
 	const furthest = 256
+	// A slow sensor has no sample just before most flushes, so its lag wanders above the least.
+	wander := min(max(step/2, steadyWithin), Tolerance)
 	from, wentBack := beats[0], false
 	s, met, longestWait := steadiness{leastLag: from.lag()}, from.arrived, sample.Time(0)
 	for _, p := range beats[1:min(len(beats), furthest)] {
@@ -49,7 +51,7 @@ func steadyFrom(beats []*piece) steadiness {
 			break
 		}
 		wentBack = p.chain != from.chain && (wentBack || p.chain.pieces[0].first < from.last)
-		if p.lag() > from.lag()+steadyWithin || wentBack || p.outOfTurn {
+		if p.lag() > from.lag()+wander || wentBack || p.outOfTurn {
 			continue
 		}
 		if s.held < liveAfter {
@@ -100,7 +102,7 @@ func dateLive(pieces []piece, chains []*chain, step sample.Time, terms Terms) (p
 		proved = e.last
 	}
 	for all := beats(pieces); len(all) > 0; all = all[1:] {
-		p, s := all[0], steadyFrom(all)
+		p, s := all[0], steadyFrom(all, step)
 		if s.held < likelyAfter || p.outOfTurn {
 			continue
 		}

@@ -227,7 +227,7 @@ func wasSentAhead(samples []Sample, i int, message, step sample.Time) bool {
 func liveAsSent(samples []Sample, step sample.Time) (stamps sample.Spans) {
 	pieces, _ := cut(samples, step, -sample.Forever, func(int) bool { return true })
 	for all := beats(pieces); len(all) > 0; all = all[1:] {
-		if p := all[0]; OnTime(p.lag(), 0) && steadyFrom(all).held >= liveAfter {
+		if p := all[0]; OnTime(p.lag(), 0) && steadyFrom(all, step).held >= liveAfter {
 			stamps.Put(sample.Span{From: p.first - steadyWithin, To: p.last + liveAfter})
 		}
 	}

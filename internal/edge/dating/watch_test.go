@@ -158,3 +158,22 @@ func TestTheFirstSampleOfAClockThatIsPutRightIsNoBacklog(t *testing.T) {
 		t.Errorf("it doubts %v, as a backlog: %t", hole, w.DoubtsABacklog())
 	}
 }
+
+// Its lag wanders with the time from each sample to its gateway's next flush.
+func TestASensorThatIsSlowerThanItsGatewayIsLiveAfterAFewSamples(t *testing.T) {
+	for _, flush := range []sample.Time{second, 3 * second, 4 * second} {
+		for phase := 100 * ms; phase < flush; phase += 700 * ms {
+			const step = 10 * second
+			w := Watch{Period: step}
+			w.Add(Sent{First: epoch - 6*step, Last: epoch - 3*step, Arrived: epoch}, epoch)
+			for at := -2 * step; at <= 5*step; at += step {
+				came := epoch + max(0, (at+flush-phase)/flush*flush+phase)
+				w.Add(Sent{First: epoch + at, Last: epoch + at, Arrived: came}, came)
+				w.Check(nil, came)
+			}
+			if w.DoubtsABacklog() {
+				t.Errorf("with a flush every %v s, from %v s, its backlog is in doubt after six live samples", flush.Seconds(), phase.Seconds())
+			}
+		}
+	}
+}
