@@ -34,13 +34,14 @@ func (a *audit) checkCuts(m *machine, open int) {
 
 // linkedSincePassing counts the linked snapshots that a machine's farm has taken since an audit found all its cuts closed.
 // It takes them when it has read its log, which may be just between that audit and the last.
+// One is dated before its commit, and is then told by its state: headquarters lists none that is still collecting.
 func (a *audit) linkedSincePassing(m *machine) (count int) {
 	if a.passedAt == 0 {
 		return 0
 	}
 	linked, _ := m.api.Alerts(a.ctx, client.AlertSearch{Linked: true}) // Without them, the check is only stricter.
 	for _, one := range linked {
-		if one.ByHand != nil && sample.Time(one.Raised) >= a.passedAt {
+		if one.ByHand != nil && (sample.Time(one.Raised) >= a.passedAt || one.State == api.Collecting) {
 			count++
 		}
 	}
