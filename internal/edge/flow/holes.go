@@ -93,13 +93,11 @@ func (r *run) weigh(f *finding, all holes) {
 	f.lack, f.Without, f.Losses = lack{assessed: true}, nil, nil
 	back := r.bearsOn(f.restless, f.Time)
 	back.From = max(back.From, f.moot)
-	// That nothing was heard stays true, whatever comes later.
-	onlySilence := r.testsOnlySilence()
 	for _, g := range slices.SortedFunc(maps.Keys(all), compareGroups) {
 		var spans sample.Spans
 		for _, hole := range all[g] {
 			span, lost := hole.Span.Clip(back), series.LostByFarm(hole.Reason)
-			if span.Empty() || onlySilence && !lost || !r.canHide(hole, f) {
+			if span.Empty() || !r.counts(hole) || !r.canHide(hole, f) {
 				continue
 			}
 			spans = spans.Add(span)
@@ -139,6 +137,11 @@ func (h holes) spansOf(g sample.Group) (spans sample.Spans) {
 	return spans
 }
 
+// counts reports whether a hole is any lack for the rule. That nothing was heard stays true, whatever comes later.
+func (s *spec) counts(hole series.Hole) bool {
+	return series.LostByFarm(hole.Reason) || !s.testsOnlySilence()
+}
+
 // canHide reports whether a hole could have what bears out an alert. One that lacks only arrivals has all its samples.
 func (s *spec) canHide(hole series.Hole, f *finding) bool {
 	return !hole.OfArrivals || s.mayRestOnSilence(f)
@@ -157,7 +160,12 @@ func (t *task) knownHoles(since sample.Time) (known []records.Skip) {
 	}
 	for _, g := range slices.SortedFunc(maps.Keys(t.front.holes), compareGroups) {
 		if start := since - t.warmUp; t.front.holes[g][0].Span.To <= start {
-			spans := t.front.holes.spansOf(g)
+			var spans sample.Spans
+			for _, hole := range t.front.holes[g] {
+				if t.counts(hole) {
+					spans.Put(hole.Span)
+				}
+			}
 			known = t.appendFew(known, g, spans.Clip(sample.Span{To: start}))
 			known = t.appendFew(known, g, spans.Clip(sample.Span{From: start, To: sample.Forever}))
 		}

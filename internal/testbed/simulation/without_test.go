@@ -99,3 +99,18 @@ func TestAnActiveAlertNamesNoHoleThatABacklogHasFilled(t *testing.T) {
 		}
 	})
 }
+
+func TestASilenceThatAnImportFallsInNamesNoMissingInput(t *testing.T) {
+	s := small(rule{name: "silent", text: "read nacelle temp | alert if silent for 20s"})
+	s.turbines, s.gateways = 1, []habit{{protocol: line, components: components}}
+	s.befall(0, sim.Silence, 10*second, 30*second, 0)
+	alerts := 0
+	playWithImports(t, s, widenRanges, []sample.Time{20 * second}, func(r *run, a api.Alert) {
+		if alerts++; len(a.Without) > 0 {
+			r.Errorf("%s is without %v", r.describe(a), a.Without)
+		}
+	})
+	if alerts != 1 {
+		t.Errorf("it has %d alerts", alerts)
+	}
+}
