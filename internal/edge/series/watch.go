@@ -311,9 +311,10 @@ func (w *Watch) wait(span sample.Span, settled, reached, arrived, now sample.Tim
 	}
 }
 
-// hold has snapshots wait until a time, if they have not waited too long.
+// hold has snapshots wait until a time, if they have not waited too long. A doubt that has had all its time gets no more.
 func (w *Watch) hold(now, until sample.Time) {
-	if now-w.HeldUntil > longestHold && until > now {
+	isSpent := w.HeldUntil == w.heldFrom+longestHold && w.Settled < w.heldFrom
+	if now-w.HeldUntil > longestHold && until > now && !isSpent {
 		w.heldFrom = now
 	}
 	w.HeldUntil = min(max(w.HeldUntil, until), w.heldFrom+longestHold)

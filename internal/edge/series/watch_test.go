@@ -186,3 +186,16 @@ func TestSteadyTrafficCallsForNoLookAndKeepsNothing(t *testing.T) {
 		}
 	}
 }
+
+// Meanwhile its samples would not cross the link, and its gaps would be called not_arrived.
+func TestOneBacklogHoldsSnapshotsOnlyOnce(t *testing.T) {
+	var messages []sent
+	for n := range 300 {
+		to := 400 - float64(n)/2
+		messages = append(messages, sent{from: to - 0.5, to: to, arrived: 400 + float64(n)})
+	}
+	w := watch(Shape{Sensors: 2, Period: 100 * sample.Millisecond}, 0, messages)
+	if held := w.HeldUntil - watchBegins - seconds(400); w.Until == 0 || held > longestHold {
+		t.Errorf("snapshots wait until %v s after its start, and alerts until %v", held.Seconds(), w.Until)
+	}
+}
