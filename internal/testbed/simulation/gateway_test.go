@@ -137,7 +137,8 @@ type gateway struct {
 	overtakings []*sample.Span
 	// rebirths has the times at which that bridge had delivered a birth, and all else. The same lock guards it.
 	rebirths []sample.Time
-	stays    stays // Of a Sparkplug node.
+	births   sample.Spans // When it was sending one. So does that lock.
+	stays    stays        // Of a Sparkplug node.
 }
 
 func gatewayAddr(farm, turbine, gateway int) string {

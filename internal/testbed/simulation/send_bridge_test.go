@@ -101,7 +101,13 @@ func (w *sparkplugWire) relay(ctx context.Context, addr string, message []*readi
 		p, on := b.queue[next], b.pool[b.rng.IntN(len(b.pool))]
 		p.QoS, p.PacketID = 1, 1
 		w.noteOvertaken(max(b.overtaken, next))
+		sent, isBirth := sample.Now(), strings.Contains(p.Topic, "/NBIRTH/")
 		answer, err := on.ask(ctx, p)
+		if isBirth {
+			w.run.sent.mu.Lock()
+			w.births = w.births.Add(sample.Span{From: sent, To: sample.Now() + milli})
+			w.run.sent.mu.Unlock()
+		}
 		if p.Duplicate = true; err != nil {
 			return nil, err
 		}
@@ -111,7 +117,7 @@ func (w *sparkplugWire) relay(ctx context.Context, addr string, message []*readi
 		if next < b.overtaken {
 			w.noteOvertaken(b.overtaken - 1)
 		}
-		b.isReborn = b.isReborn || strings.Contains(p.Topic, "/NBIRTH/")
+		b.isReborn = b.isReborn || isBirth
 		if b.queue = slices.Delete(b.queue, next, next+1); len(b.queue) > 0 {
 			continue
 		}

@@ -48,7 +48,8 @@ func (a *audit) mayBeUnsure(s *sensor, u *api.Unsure) bool {
 	case records.GatewayPaused:
 		return g.hasWrongClock() || g.hadPaused(since, span.From)
 	case records.ConnectionLost: // A gateway finds that its edge has hung up only when it next sends.
-		return g.stays.endedIn(sample.Span{From: since - clockTolerance, To: g.nextSend(span.From) + recovery})
+		endsAtABirth := g.births.Meets(sample.Span{From: span.To - 1, To: span.To}) // Nothing shows that a bridge lost no message before it.
+		return endsAtABirth || g.stays.endedIn(sample.Span{From: since - clockTolerance, To: g.nextSend(span.From) + recovery})
 	case records.OrderUnknown:
 		return s.mayHaveComeOutOfOrder()
 	case records.EdgeCrashed:
