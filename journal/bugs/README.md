@@ -6,7 +6,7 @@ With "No wrong answer", what is left concerns only tests, cost or reach. Open on
 
 | Bug | What goes wrong | State |
 |---|---|---|
-| [seed-24437014](seed-24437014.md) | a switch's span stays `edges_away` though every edge is back | Open |
+| [seed-73053007](seed-73053007.md) | a record's revision waits a minute after an admin's offset | Open |
 | [seed-978437100](seed-978437100.md) | near a long backlog's end, a gap changes to `not_arrived` | Open |
 | [seed-243707](seed-243707.md) | an alert comes 0.6 s late, with one disk full and another put back | Open |
 | [twin-dated](twin-dated.md) | a twin's backlog is dated in full, though no clock is wrong | Open |
@@ -33,6 +33,12 @@ With "No wrong answer", what is left concerns only tests, cost or reach. Open on
 | [frozen-taker](frozen-taker.md) | a field gateway's alerts wait until it leaves a frozen edge | Open |
 | [seed-927437009](seed-927437009.md) | a record keeps a steady value's sample that a late change has taken back | Open |
 | [lone-pulse](lone-pulse.md) | a switch keeps a pulse that only a cut-off edge saw, if that edge then dies | Open |
+| [seed-78053001](seed-78053001.md) | the check took a new linked snapshot's cut for one that was left open | The check was wrong |
+| [seed-978053004](seed-978053004.md) | a silence across an import names input that it never lacked | Mended |
+| [seed-94053003](seed-94053003.md) | a complete record lacks a slow sensor's last sample for a second | Mended |
+| [seed-94053005](seed-94053005.md) | a slow sensor's records stay `not_dated` for minutes after a backlog | Mended |
+| [seed-24437014](seed-24437014.md) | a switch's span stays `edges_away` though every edge is back | Mended |
+| [seed-91001610](seed-91001610.md) | alerts resume just late after a blackout in which two edges have failed | Mended |
 | [twin-signs](twin-signs.md) | a twin's lagging stream hides a switch's silence | Mended |
 | [held-silence](held-silence.md) | silences ring for gateways that the farm holds back | Mended in part |
 | [backlog-bytes](backlog-bytes.md) | samples cross the link again | Mended in part |
@@ -60,7 +66,6 @@ With "No wrong answer", what is left concerns only tests, cost or reach. Open on
 | [wallclock-1](wallclock-1.md) | once the edges' clocks are put right, the Go client's turbines raise nothing | Mended in part |
 | [wallclock-2](wallclock-2.md) | an edge's clock is set back, and its gateways' alerts are withdrawn | Mended in part |
 | [wallclock-3](wallclock-3.md) | an edge whose clock is ahead makes its field gateways silent | Mended in part |
-| [seed-91001610](seed-91001610.md) | alerts resume just late after a blackout in which two edges have failed | Mended in part |
 | [twin-old-copy](twin-old-copy.md) | a twin's old copies hide a silence | Mended in part |
 | [lever-poll](lever-poll.md) | a returning edge's Modbus answers replace some that were saved | Mended in part |
 | [failover-seam](failover-seam.md) | after a failover, first revisions blame a sensor for one sample | Mended in part |

@@ -34,3 +34,5 @@ Nor are they explained if it restarts between its catching up and its word, or i
 
 **Test.** `TestOnlyNewsFromHeadquartersShowsThatAnAbsentEdgeWasAtWork`, on the uplink and the ledger's state. Sixteen stories of a whole farm, with slow disks or stutters, did not bring the race about.
 `TestAnAlertThatALiveEdgeHasPutsNoGapDownToADeadOne`, `TestAnAlertThatAnotherLiveEdgeHasIsNoNews`, `TestAPartedEdgesReturnClearsADeadOneOfAGap`, which was the expected failure, and `TestAReturningEdgeExplainsOnlyAlertsThatItHad`.
+
+`TestKnownTwoPartedEdgesReturnClearsADeadOneOfAGap` is expected to fail. It takes seven edges, of which three are away, and returns that are 20 s apart. If both return at once, it passes.

@@ -11,4 +11,10 @@ The last leader is the deaf one. A leader waits 0.7 s before it drops several ed
 
 **Test.** The seed, in `once_failed.txt`. It failed in 2 orders of 6 just before. A story with only the blackout and those two faults was on time in 12 runs.
 
-**Still rarely late.** An independent reader saw it fail by 93 ms at f492755c, after the fix, with `-order 4`, in 3 runs of 3. That was not traced. All 41 orders passed at ce7ffa5b, so no order is known to fail now.
+**What that left.** An independent reader saw it fail by 93 ms at f492755c, with `-order 4`. Printing each of the leader's looks showed three of six edges for 1.2 s.
+The sixth counts as a member as soon as it is admitted. But the mesh looked up its members only once a second, and hung up on the new edge until then.
+
+**Second fix.** A call from an edge that is no peer has the mesh look at its next beat. To look at every beat would put the ledger's lock before each heartbeat.
+In twelve orders the view now comes 2.2 to 2.5 s after the power, where it took up to 3.0 s. The election's 1.5 s are by design: a second for absent members to say that a log is old, and a tick for each seat's turn.
+
+**Test.** `TestAnEdgeThatIsAdmittedIsSoonInReach`.
