@@ -313,7 +313,7 @@ func (w *Watch) wait(span sample.Span, settled, reached, arrived, now sample.Tim
 
 // hold has snapshots wait until a time, if they have not waited too long. A doubt that has had all its time gets no more.
 func (w *Watch) hold(now, until sample.Time) {
-	isSpent := w.HeldUntil == w.heldFrom+longestHold && w.Settled < w.heldFrom
+	isSpent := w.HeldUntil == w.heldFrom+longestHold && w.Hole.From < w.heldFrom
 	if now-w.HeldUntil > longestHold && until > now && !isSpent {
 		w.heldFrom = now
 	}
