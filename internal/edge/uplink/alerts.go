@@ -24,6 +24,9 @@ const (
 	longNotes = 512
 )
 
+// ruleSizes part the rules by how many alerts they have to send, so that none waits behind a flood of far more.
+var ruleSizes = [...]int{records.StormAbove, alertsAMessage, 32 * alertsAMessage}
+
 // sendAlerts sends each alert as soon as the farm shows it, and again when it changes.
 func (s *session) sendAlerts(ctx context.Context) error {
 	var pending pendingTold
@@ -135,15 +138,17 @@ func (s *session) sendList(alerts []*records.Alert, class satlink.Class) error {
 	for _, a := range alerts {
 		ofRule[a.Rule]++
 	}
-	var lone, storm []*records.Alert
+	var bySize [len(ruleSizes) + 1][]*records.Alert
 	for _, a := range alerts {
-		if ofRule[a.Rule] > records.StormAbove {
-			storm = append(storm, a)
-		} else {
-			lone = append(lone, a)
+		size, _ := slices.BinarySearch(ruleSizes[:], ofRule[a.Rule])
+		bySize[size] = append(bySize[size], a)
+	}
+	for _, alike := range bySize {
+		if err := s.sendByUrgency(alike, class); err != nil {
+			return err
 		}
 	}
-	return errors.Join(s.sendByUrgency(lone, class), s.sendByUrgency(storm, class))
+	return nil
 }
 
 // sendByUrgency ranks some alerts by their number, so a lone one overtakes a storm's, or a backlog's.

@@ -131,6 +131,31 @@ func TestHeadquartersIsToldAtOnceAndSoonAgainWhenTheFarmHearsLess(t *testing.T) 
 	})
 }
 
+// After an outage, a rule that rings now and then has as many alerts waiting as a storm has.
+func TestARulesFewAlertsOvertakeAnothersFlood(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		r := newRigOver(t, 1, 1, memnet.Conditions{Delay: oneWay, Bits: 20e3, Queue: 2 * time.Second}, 20e3)
+		var last records.AlertID
+		r.Read(func(farm *state.State) {
+			for ago := 3200; ago > 0; ago-- {
+				a := records.Alert{Farm: 1, Rule: 1, Severity: plan.Critical, Snapshot: "s1", Time: sample.Now() - sample.Time(ago)*sample.Second, Value: math.Sqrt(float64(ago))}
+				if a.Cleared = a.Time + 1; ago%40 == 1 {
+					a.Rule = 2
+				}
+				last, farm.Alerts[a.ID()] = a.ID(), &state.Alert{Alert: a}
+				farm.MarkUnsent(last)
+			}
+		})
+		r.uplink.Changed()
+		time.Sleep(oneWay + 3*time.Second)
+		r.Read(func(*state.State) {
+			if r.arrived[last] == 0 {
+				t.Error("the last of them has not arrived")
+			}
+		})
+	})
+}
+
 func TestAnActiveAlertOvertakesABacklogOfItsOwnRule(t *testing.T) {
 	for name, lessen := range map[string]func(*records.Alert){
 		"that has cleared": func(a *records.Alert) { a.Cleared = a.Time + 1 },
