@@ -7,7 +7,6 @@ With "No wrong answer", what is left concerns only tests, cost or reach. Open on
 | Bug | What goes wrong | State |
 |---|---|---|
 | [seed-73053007](seed-73053007.md) | a record's revision waits a minute after an admin's offset | Open |
-| [seed-978437100](seed-978437100.md) | near a long backlog's end, a gap changes to `not_arrived` | Open |
 | [seed-243707](seed-243707.md) | an alert comes 0.6 s late, with one disk full and another put back | Open |
 | [twin-dated](twin-dated.md) | a twin's backlog is dated in full, though no clock is wrong | Open |
 | [slow-hq-failover](slow-hq-failover.md) | pictures took 8 s when one of headquarters' machines failed | Open |
@@ -34,6 +33,7 @@ With "No wrong answer", what is left concerns only tests, cost or reach. Open on
 | [seed-927437009](seed-927437009.md) | a record keeps a steady value's sample that a late change has taken back | Open |
 | [lone-pulse](lone-pulse.md) | a switch keeps a pulse that only a cut-off edge saw, if that edge then dies | Open |
 | [seed-78053001](seed-78053001.md) | the check took a new linked snapshot's cut for one that was left open | The check was wrong |
+| [seed-978437100](seed-978437100.md) | near a long backlog's end, a gap changes to `not_arrived` | Mended |
 | [seed-978053004](seed-978053004.md) | a silence across an import names input that it never lacked | Mended |
 | [seed-94053003](seed-94053003.md) | a complete record lacks a slow sensor's last sample for a second | Mended |
 | [seed-94053005](seed-94053005.md) | a slow sensor's records stay `not_dated` for minutes after a backlog | Mended |

@@ -5,8 +5,15 @@
 **How it shows.** Behind a Sparkplug bridge, with syncs of 200 ms, a backlog of 70 s that comes newest first takes over five minutes. A record lists a span that the gateway still has as `source_silent`.
 At 390 s the farm holds the turbine's pieces for their dates again, and says `not_arrived`, though nothing of that span has come. That makes a needless revision. The last record is right.
 
-**Cause.** A held piece says `not_arrived` of all that the source had not sent before the doubt (`PullOn` in `source/pull.go`), since samples may have come. It was not traced why the hold begins again.
+**Cause.** A held piece says `not_arrived` of all that the source had not sent before the doubt. A hold lasts two minutes at most, and two minutes after its end the same doubt could begin another (`hold` in `series/watch.go`).
+That was meant for a sensor that has one gap after another. During the second hold, samples that were logged did not cross the link for 90 s.
 
-The first seed also calls a switch unsure as `connection_lost`, for 1 ms after an import and a gateway's reboot. That was not traced.
+**Fix.** A doubt that has had all its time gets no more, while it still reaches back to before that hold.
+A first try went by the arrivals that were settled. In the second seed, live messages between those of the backlog settle them.
 
-**Open.** No fix was tried. The first seed is an expected failure.
+**Test.** `TestOneBacklogHoldsSnapshotsOnlyOnce`. Seed 978437007 passes.
+
+**Two faults of the check,** in the first seed.
+
+- It called a switch's `connection_lost` of 1 ms groundless. That ended at a bridged node's rebirth, as the manual says it does. The check now knows of those births.
+- The story ends 5.5 minutes after the last fault, though the backlog takes most of that. A revision that is waiting out its doubled pause comes 2 s too late, so the seed still fails, as `lost`. Played on, that record is right. The limit was left alone.
