@@ -221,7 +221,7 @@ func (b backend) commit(ctx context.Context, e entry) error {
 
 func (b backend) Act(ctx context.Context, _ int, actions []records.Action) error {
 	// An action on an alert that is still pending would find nothing to act on.
-	return b.commit(ctx, entry{Command: state.Command{Notices: b.replica.noticesOf(actions), Actions: actions}})
+	return b.commit(ctx, entry{Command: state.Command{Notices: b.asProposed(b.replica.noticesOf(actions)), Actions: actions}})
 }
 
 func (b backend) TakeSnapshot(ctx context.Context, asked records.Alert) error {

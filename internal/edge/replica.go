@@ -237,8 +237,15 @@ func (e *Edge) Commit(ctx context.Context, c state.Command) error {
 		}
 		cancel()
 	}()
-	c.Woken = e.verdict().Woken
+	c.Woken, c.Notices = e.verdict().Woken, e.asProposed(c.Notices)
 	return e.ledger.Commit(ctx, entryOf(c))
+}
+
+func (e *Edge) asProposed(notices []state.Notice) []state.Notice {
+	if len(notices) > 0 {
+		e.Read(func(farm *state.State) { notices = farm.AsProposed(notices) })
+	}
+	return notices
 }
 
 // encode dates an entry, and returns its bytes.

@@ -61,3 +61,26 @@ func TestLateInputFromBeforeAForgottenAlertIsDeclaredUnjudged(t *testing.T) {
 		t.Error("it is neither judged nor declared")
 	}
 }
+
+func TestAnAlertThatWasShownBeforeAForgottenOneIsUnjudged(t *testing.T) {
+	active := found(1, 2*second)
+	for _, f := range []state.Finding{active, ended(active, 3*second)} {
+		l := newLedger(t, hot, "a")
+		l.tell(21*second, ended(found(1, 10*second), 20*second))
+		l.flood(2)
+		other := found(3, 2*second)
+		var notices []state.Notice
+		for _, one := range []state.Finding{f, other} {
+			one.Standing = records.Provisional
+			notices = append(notices, state.Notice{Finding: one, Alert: one.Alert(1, &records.Rule{ID: 1, Version: 2}, 0)})
+		}
+		l.apply(2*sample.Hour, state.Command{Notices: l.AsProposed(notices)})
+		got := l.Alerts[idOf(f)]
+		if got.Standing != records.Unjudged || got.Time != f.Time || got.Cleared == 0 || (got.ClearedBy == "") != (f.Ended != 0) || l.Cuts[got.Snapshot] == nil {
+			t.Errorf("it is %+v", got.Alert)
+		}
+		if got := l.Alerts[idOf(other)]; got.Standing != records.Provisional {
+			t.Errorf("one whose turbine can be judged is %s", got.Standing)
+		}
+	}
+}

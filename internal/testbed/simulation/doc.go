@@ -66,6 +66,7 @@
 //   - Those from 78,000,000 to 78,999,999 have Sparkplug nodes that send by alias behind bridges, with pools of
 //     connections, overtaken messages, and data that is parked across moves.
 //   - Those from 911,000,000 to 911,999,999 have a backlog that leaps and stalls for minutes.
+//   - Those from 731,000,000 to 731,999,999 have the farm keep its gateways waiting while some of their sensors fall silent.
 //   - Those from 958,000,000 to 958,999,999 cut gateways off while their rules rest, and draw another fault during the
 //     outage or the catching up.
 //   - Those from 925,000,000 to 925,999,999 have no gateways: edges read the turbines by OPC UA, or by Modbus if the

@@ -47,6 +47,8 @@ func playSeed(t *testing.T, seed uint64, allowed []kind) {
 		playCourses(t, seed, allowed)
 	case firstOfOffsets:
 		playOffset(t, seed)
+	case firstOfHolds:
+		playHolds(t, seed)
 	case firstOfCatchUps:
 		playCatchUp(t, seed)
 	case firstOfStalls:
