@@ -30,6 +30,8 @@ type audit struct {
 	ambiguous  map[[2]int][]api.Ambiguous
 	began      map[[2]int]sample.Time
 	closing    []*machine // See checkCuts.
+	// waits keeps what heldWaits has found.
+	waits map[*gateway]sample.Spans
 }
 
 type ruleAt struct {

@@ -30,13 +30,29 @@ func (a *audit) mayBeHeld(farm, id int, key api.Key) (spans sample.Spans) {
 		if g.farm != farm || !isOwn[g] && len(overloaded) == 0 {
 			continue
 		}
-		for _, wait := range a.heldWaits(g) {
-			if isOwn[g] || overloaded.Meets(wait) {
-				spans = spans.Add(sample.Span{From: wait.From, To: wait.To + min(wait.Len(), 10*second)})
+		_, held := a.heldBack(g)
+		for _, span := range held {
+			if isOwn[g] || overloaded.Meets(span) {
+				spans = spans.Add(span)
 			}
 		}
 	}
-	return spans.Minus(a.troubled(farm).Union(a.severalAway(farm)).Holes(sample.Span{To: sample.Forever}))
+	return spans
+}
+
+// heldBack returns a gateway's waits for a farm in trouble, and those with as long again, up to the 10 s that it gets to try again.
+func (a *audit) heldBack(g *gateway) (waits, held sample.Spans) {
+	if a.waits[g] == nil {
+		if a.waits == nil {
+			a.waits = map[*gateway]sample.Spans{}
+		}
+		a.waits[g] = append(sample.Spans{}, a.heldWaits(g)...)
+	}
+	for _, wait := range a.waits[g] {
+		held.Put(sample.Span{From: wait.From, To: wait.To + min(wait.Len(), 10*second)})
+	}
+	calm := a.troubled(g.farm).Union(a.severalAway(g.farm)).Holes(sample.Span{To: sample.Forever})
+	return a.waits[g].Minus(calm), held.Minus(calm)
 }
 
 // heldWaits returns when a gateway waited for a second or more: for one answer, or for one after another while it fell further behind.

@@ -12,6 +12,7 @@ import (
 // Promise 8 for "silent", which is judged on arrival times. A sample arrived at some time from
 // its sending to its acknowledgement, and one that came within 250 ms of its own time may count as heard then. An earlier one may count 250 ms late.
 // A copy that was left with a frozen edge may arrive again, at the instant when that wakes.
+// One that was taken while the farm held its gateway back may count at its own time too.
 // So an alert must lie in a silence that there may have been, and each silence that there certainly was must have one.
 
 // beat allows for the 100 ms of a batch, of a tick, and of a gateway's look for acknowledgements.
@@ -52,6 +53,8 @@ type silences struct {
 	key        api.Key
 	heard      []arrived // By when they were sent.
 	got        []api.Alert
+	// waited has the time from taking to answer of each sample that the farm kept waiting all that time.
+	waited []sample.Span
 }
 
 // arrived is the span in which a sample reached the farm, if it did.
@@ -61,6 +64,7 @@ type arrived struct {
 }
 
 func (s *silences) hear(from *sensor) {
+	waits, held := s.heldBack(from.gateway)
 	for _, x := range from.readings {
 		if x.sent == 0 {
 			continue
@@ -70,6 +74,12 @@ func (s *silences) hear(from *sensor) {
 			way = way.Hull(instant(min(x.at, way.To+timely)))
 		}
 		s.heard = append(s.heard, arrived{way, x.acked != 0})
+		if x.acked != 0 && held.Meets(instant(x.taken)) {
+			s.heard = append(s.heard, arrived{Span: instant(x.at)})
+		}
+		if x.acked != 0 && waits.Covers(sample.Span{From: x.taken - second, To: x.acked}) && x.at == x.taken {
+			s.waited = append(s.waited, sample.Span{From: x.taken, To: x.acked})
+		}
 		for _, woke := range x.readOnWaking {
 			s.heard = append(s.heard, arrived{Span: instant(woke)})
 		}
@@ -110,6 +120,12 @@ func (s *silences) checkEachIsTrue() {
 		unjudged := s.unjudged[[2]int{s.farm, s.rule}].Meets(instant(at))
 		if !possible.Meets(instant(at)) && (!unjudged || !s.cannotBeDisproved(x)) {
 			s.fail("promise 8, invented: the farm was not without samples for %v s before %s", s.For.Seconds(), s.describe(x))
+		}
+		hadWaited := func(wait sample.Span) bool {
+			return wait.From > at-s.For+beat && wait.From <= at && at < wait.To-second
+		}
+		if i := slices.IndexFunc(s.waited, hadWaited); i >= 0 && s.seed/1e6*1e6 == firstOfHolds {
+			s.fail("promise 8, invented: a sample waited for the farm from %s, through %s", s.relative(s.waited[i]), s.describe(x))
 		}
 		if last != nil && last.ClearedBy == "" && !unjudged {
 			between := sample.Span{From: sample.Time(last.Time), To: at}
