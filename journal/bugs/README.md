@@ -40,6 +40,7 @@ With "No wrong answer", what is left concerns only tests, cost or reach. Open on
 | [seed-24437014](seed-24437014.md) | a switch's span stays `edges_away` though every edge is back | Mended |
 | [seed-91001610](seed-91001610.md) | alerts resume just late after a blackout in which two edges have failed | Mended |
 | [twin-signs](twin-signs.md) | a twin's lagging stream hides a switch's silence | Mended |
+| [summit-1](summit-1.md) | past the limit of remembered alerts, a true alert is withdrawn | Mended |
 | [held-silence](held-silence.md) | silences ring for gateways that the farm holds back | Mended in part |
 | [backlog-bytes](backlog-bytes.md) | samples cross the link again | Mended in part |
 | [wallclock-5](wallclock-5.md) | edges that start with their clocks behind lose a field gateway's alerts | Mended in part |

@@ -81,4 +81,7 @@ The simulation's pause only holds a machine's network, so the freeze was played 
 
 **The check.** The simulation takes a listed hold only where a farm in trouble kept a gateway of the alert's own sensors waiting, or any in an overload (`mayBeHeld`).
 An independent reader found that it first added up all gateways' short waits, and then that it went by turbine. It now takes one gateway's short waits only while that falls further behind.
+A sample that was taken in such a time may count at its own time, and the seeds from 731,000,000 draw these stories, and fail a silence through which one waited.
+They found that a Sparkplug node, which opens each try with a live birth, cut its own hold short. It no longer does while its last message is not kept.
+In an overload, seed 731000140 has a late silence for a batch gateway that had yet to connect again when the edges' hold of all ended.
 The test bed's check and the audit's still go by turbine, and take no short waits.

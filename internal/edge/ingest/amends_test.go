@@ -39,6 +39,11 @@ func TestWhatAGatewayMakesGoodOfItsHold(t *testing.T) {
 			r.request(1, -1, 0, 9.1, true)
 			r.request(1, 0, 9, 0.1, false)
 		}, "1 to 9.6;", ""},
+		"it opens each try with live samples": {func(r *holdRig) {
+			for i := range 3 {
+				r.request(1, float64(3*i-1), float64(3*i), 3, false)
+			}
+		}, "1 to 12;", ""},
 		"they come after its hold": {func(r *holdRig) {
 			r.request(1, -1, 0, 3, false)
 			time.Sleep(time.Minute)

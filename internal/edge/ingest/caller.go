@@ -163,6 +163,7 @@ func (c *Caller) Bring(entries ...log.Entry) (kept func()) {
 	defer c.mu.Unlock()
 	now, m := sample.Now(), messageOf(entries)
 	c.advance(now)
+	isOwed := now < c.held.To && now-c.leastUnkept(now) >= heldAfter
 	reached := c.read(entries)
 	c.hadSamples = len(m) > 0
 	for _, part := range m {
@@ -176,6 +177,9 @@ func (c *Caller) Bring(entries ...log.Entry) (kept func()) {
 		c.keepPace(now)
 	} else {
 		c.strain.take(entries)
+	}
+	if keepsPace && !isOwed { // Otherwise it may only have opened with something new, and have the rest yet to send again.
+		c.held.To = min(c.held.To, now+restOfFlush)
 	}
 	if isItsBacklog := c.amends.hold.From-heldAfter < reached && reached <= c.waited; isItsBacklog && now <= c.held.To {
 		c.held.To = max(c.held.To, min(c.retries, now+restOfFlush))
@@ -203,25 +207,19 @@ func (c *Caller) read(entries []log.Entry) (reached sample.Time) {
 	return reached
 }
 
-// keepPace also cuts short its time to try again, unless it has yet to do so for another turbine.
 func (c *Caller) keepPace(now sample.Time) {
 	c.keptPace, c.served = now, now
 	for p := range c.lastFor {
 		p.served = now
 	}
-	if c.strain.ease(now); c.held.To <= now+restOfFlush {
-		return
-	}
-	if now-c.leastUnkept(now, c.lastFor) < heldAfter {
-		c.held.To = now + restOfFlush
-	}
+	c.strain.ease(now)
 }
 
-// leastUnkept returns how far it has come, or else now, for the turbines whose last samples it may yet send again, but for some.
-func (c *callers) leastUnkept(now sample.Time, but map[*turbinePace]sample.Time) sample.Time {
+// leastUnkept returns how far it has come, or else now, for the turbines whose last samples it may yet send again.
+func (c *callers) leastUnkept(now sample.Time) sample.Time {
 	least := now
 	for _, p := range c.paces {
-		if _, isLeftOut := but[p]; !isLeftOut && p.unkept >= max(c.rested, now-2*longestRetry) {
+		if p.unkept >= max(c.rested, now-2*longestRetry) {
 			least = min(least, p.reached)
 		}
 	}
@@ -249,7 +247,7 @@ func (c *callers) madeGood(now sample.Time) sample.Spans {
 		oldest = c.waits[0].began
 	}
 	if good := c.amends.settled(now, oldest); len(good) > 0 {
-		return good.Clip(sample.Span{To: c.leastUnkept(now, nil)})
+		return good.Clip(sample.Span{To: c.leastUnkept(now)})
 	}
 	return nil
 }

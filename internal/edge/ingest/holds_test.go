@@ -23,7 +23,7 @@ type holdRig struct {
 // send has a message wait for its answer. Its samples end so many seconds after the start.
 func (r *holdRig) send(end float64, wait time.Duration) {
 	defer r.Wait()()
-	r.Bring(log.Entry{Turbine: 7, Span: sample.Span{To: r.at(end)}, Kinds: sample.KindsOf(2)})
+	defer r.Bring(log.Entry{Turbine: 7, Span: sample.Span{To: r.at(end)}, Kinds: sample.KindsOf(2)})()
 	time.Sleep(wait)
 }
 

@@ -124,7 +124,8 @@ func (s *silences) checkEachIsTrue() {
 		hadWaited := func(wait sample.Span) bool {
 			return wait.From > at-s.For+beat && wait.From <= at && at < wait.To-second
 		}
-		if i := slices.IndexFunc(s.waited, hadWaited); i >= 0 && s.seed/1e6*1e6 == firstOfHolds {
+		// An overload also delays what no edge has yet read.
+		if i := slices.IndexFunc(s.waited, hadWaited); i >= 0 && s.seed/1e6*1e6 == firstOfHolds && len(s.lasting(s.farm, overload)) == 0 {
 			s.fail("promise 8, invented: a sample waited for the farm from %s, through %s", s.relative(s.waited[i]), s.describe(x))
 		}
 		if last != nil && last.ClearedBy == "" && !unjudged {
