@@ -37,7 +37,7 @@ func (r *Runner) takeReview(t *task, farm *state.State) {
 	} else {
 		t.replaceFront(v, farm)
 	}
-	t.dirty = t.dirty.Add(sample.Span{From: max(t.reviewing.From, v.done), To: min(t.reviewing.To, t.until)})
+	t.leaveRest(sample.Span{From: max(t.reviewing.From, v.done), To: min(t.reviewing.To, t.until)})
 	t.reviewing, t.reviewed = sample.Span{}, nil
 	if v.done >= t.skipped.To {
 		t.skipped = sample.Span{}

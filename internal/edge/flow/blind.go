@@ -41,5 +41,5 @@ func (t *task) lookAgain(view sight, now sample.Time) {
 	}
 	t.lookedIn, t.lookedAt, t.lookPause = view.epoch, now, min(max(2*t.lookPause, firstLook), rarestLook)
 	t.distrust(t.blind...)
-	t.blind, t.mayLackSamples = nil, false
+	t.blind, t.mayLackSamples, t.harmless = nil, false, nil
 }

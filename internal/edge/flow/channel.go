@@ -25,6 +25,7 @@ type channel struct {
 	awake   []*reader // Those that are not asleep.
 	// isLulled says that its source stage may be gathering pushes (lull.go).
 	isLulled bool
+	late     glimpsed
 
 	// The rest is for readers that can rest. tape is nil until there has been a push for one.
 	sensors         int

@@ -14,27 +14,26 @@ import (
 // Glimpse takes an entry that this edge has logged. If it is late, and its values lie outside the limits of
 // some tasks that are to read that channel's past, those go first. It waits for none of them.
 func (r *Runner) Glimpse(e *log.Entry) {
-	if e.Arrived-e.Span.To <= records.OnTime || e.Flags&(log.Carry|log.Void) != 0 || !r.passes.areUnderWay() {
+	if e.Arrived-e.Span.To <= records.OnTime || e.Flags&(log.Carry|log.Void) != 0 {
 		return
 	}
 	var tasks []*task
+	channels := *r.channels.Load()
 	for kind, section := range e.Sections() {
-		if tasks = r.passes.guardedOn(sample.Group{Turbine: e.Turbine, Kind: kind}, tasks[:0]); len(tasks) == 0 {
+		g := sample.Group{Turbine: e.Turbine, Kind: kind}
+		c := channels[channelID{Group: g}]
+		if c == nil || !c.hasCalmReaders() {
 			continue
 		}
 		values := valuesIn(e.Form, section)
+		c.noteLate(e.Span, values)
+		tasks = r.passes.guardedOn(g, tasks[:0])
 		for _, t := range tasks {
 			if !t.calm.Holds(values) && !t.isGlimpsed.Swap(true) {
 				r.schedule(t)
 			}
 		}
 	}
-}
-
-func (all *passes) areUnderWay() bool {
-	all.mu.Lock()
-	defer all.mu.Unlock()
-	return len(all.byChannel) > 0
 }
 
 // guardedOn appends the tasks of those of a channel's riders that have one.

@@ -125,7 +125,7 @@ func (r *Runner) startReview(t *task, farm *state.State) {
 	if sample.Now() < t.reviewAt && r.farm.Recovered() > t.lastAsked { // Its last review was slow in a holdup that is over.
 		t.reviewAt, t.restUntil, t.lastTook = 0, 0, 0
 	}
-	if sample.Now() < t.reviewAt || t.mayTurnMoot() {
+	if sample.Now() < t.reviewAt || t.mayTurnMoot() || t.gathers() || t.awaitsFront() {
 		return
 	}
 	if build := r.beginReview(t, farm); build != nil {

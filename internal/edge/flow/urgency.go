@@ -35,8 +35,7 @@ type urgency struct {
 	isCatchingUp atomic.Bool
 	// Until ruleAlertedUntil it has half of that head start, since its rule has lately alerted on some turbine.
 	ruleAlertedUntil sample.Time
-	// listedAt is when an old span of its input was last listed. More are expected until moreUntil.
-	listedAt, moreUntil sample.Time
+	trickle
 	// hurry gives its head start to a catch-up's step that has none, and hurryReview gives a review's step its present place. They are nil at other times.
 	hurry, hurryReview func()
 }
@@ -63,17 +62,6 @@ func (t *task) due(asked, left sample.Time) sample.Time {
 
 func (t *task) pastBy(due sample.Time) context.Context { return sched.By(t.ctx, sched.Past, due.UTC()) }
 
-// noteListed takes a late span of its input. The caller holds t.mu.
-func (t *task) noteListed(span sample.Span) {
-	switch now := sample.Now(); {
-	case span.From > now-2*comesWithin: // It is no backlog's, or that has ended.
-	case now-t.listedAt > comesWithin:
-		t.listedAt = now
-	case now-t.listedAt > comesWithin/10: // Otherwise they are of one report.
-		t.listedAt, t.moreUntil = now, now+comesWithin
-	}
-}
-
 // goesFirst reports whether an alert may wait for a task's work on the past: for its start, its confirmation or its end.
 func (t *task) goesFirst() bool {
 	return t.isSuspect() || t.front != nil && len(t.front.open)+len(t.front.changed) > 0
@@ -82,11 +70,16 @@ func (t *task) goesFirst() bool {
 // reviewDue is due for a review's next step, which is hurried if the task comes to go first meanwhile.
 // A review reads its warm-up on both sides, however short its span. So while more is being listed, one that has yet to begin
 // goes behind all other work, and then takes in all that has come. An edge that has time to spare makes many, and a busy one few.
+// Those that expect nothing of a backlog go last of all, a turbine at a time, so that they share its legs and what its logs have read.
 func (t *task) reviewDue(v *review, goal sample.Time) context.Context {
 	left := t.toRead(v.run, goal)
 	due := func() sample.Time {
-		usual := t.due(v.asked, left)
-		if !v.hasBegun && sample.Now() < t.moreUntil {
+		usual, isComing := t.due(v.asked, left), !v.hasBegun && sample.Now() < t.moreUntil
+		switch {
+		case t.reviewing.From < v.asked-2*comesWithin && t.expectsNothing():
+			v.wasPutLast = v.wasPutLast || !v.hasBegun
+			return (v.asked/longestWait+2)*longestWait + sample.Time(t.slot.Turbine)
+		case isComing:
 			v.wasPutLast = true
 			return v.asked + longestWait
 		}
