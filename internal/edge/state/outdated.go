@@ -78,19 +78,50 @@ func (s *State) partsOf(alert *Alert, lead sample.Time) (parts []plan.Part, onCh
 	return slices.DeleteFunc(parts, func(p plan.Part) bool { return p.Farm != s.Farm }), onChange
 }
 
+// owed is what the cuts want again of one turbine. A backlog leaves hundreds of slivers.
+type owed struct {
+	hull  sample.Span
+	parts []*plan.Part
+}
+
 // owesLate reports whether some cut wants any of some parts again.
 func (a *applier) owesLate(parts []plan.Part) bool {
 	if a.owedLate == nil {
-		a.owedLate = []plan.Part{}
-		for _, c := range a.Cuts {
-			for i := range c.Wants {
-				if want := &c.Wants[i]; want.Edition != 0 {
-					a.owedLate = append(a.owedLate, want.Part)
-				}
+		a.owedLate = a.owedByTurbine()
+	}
+	if len(a.owedLate) == 0 {
+		return false
+	}
+	for _, part := range parts {
+		for _, turbine := range part.Turbines {
+			own := a.owedLate[turbine]
+			if own != nil && !own.hull.Clip(part.Span).Empty() && slices.ContainsFunc(own.parts, func(late *plan.Part) bool { return late.Meets(part) }) {
+				return true
 			}
 		}
 	}
-	return slices.ContainsFunc(a.owedLate, func(owed plan.Part) bool { return slices.ContainsFunc(parts, owed.Meets) })
+	return false
+}
+
+func (s *State) owedByTurbine() map[int]*owed {
+	all := map[int]*owed{}
+	for _, c := range s.Cuts {
+		for i := range c.Wants {
+			want := &c.Wants[i]
+			if want.Edition == 0 {
+				continue
+			}
+			for _, turbine := range want.Turbines {
+				own := all[turbine]
+				if own == nil {
+					own = new(owed)
+					all[turbine] = own
+				}
+				own.hull, own.parts = own.hull.Hull(want.Span), append(own.parts, &want.Part)
+			}
+		}
+	}
+	return all
 }
 
 // forgetOwed is for a change of what cuts want again.

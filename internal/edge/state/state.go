@@ -240,7 +240,7 @@ type applier struct {
 	regrouped, unfolded bool
 	// These save a storm's alerts from each doing the same. owedLate is nil until it has been worked out.
 	lastPicture picture
-	owedLate    []plan.Part
+	owedLate    map[int]*owed
 	released    *Share
 	// overrun is nil until it has been worked out too.
 	overrun overruns
