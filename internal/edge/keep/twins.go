@@ -139,12 +139,9 @@ func (f *firsts) keepInOrder(e *log.Entry, now sample.Time) {
 	if now = max(now, e.Span.To); e.Arrived > now+series.Timely {
 		e.Arrived = now
 	}
-	for _, one := range slices.Backward(f.logged) {
-		if one.entry.Kinds.Meets(e.Kinds) {
-			if one.entry.Span.To < e.Span.To {
-				e.Arrived = max(e.Arrived, one.entry.Arrived+1)
-			}
-			return
+	for i := range f.logged { // The last may be of a backlog that comes beside live samples, or the other way round.
+		if one := &f.logged[i]; one.span.From < e.Span.To && one.entry.Arrived >= e.Arrived && one.entry.Kinds.Meets(e.Kinds) {
+			e.Arrived = one.entry.Arrived + 1
 		}
 	}
 }

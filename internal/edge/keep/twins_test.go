@@ -120,3 +120,24 @@ func TestATwinsSteadySamplesAreAllLoggedOnlyIfTheirTimesAreRounded(t *testing.T)
 		})
 	}
 }
+
+// Live samples and their backlog come by turns. In each of those, the stream with the slower edge has the second message first.
+func TestATwinsArrivalsAreKeptInOrderBesideItsBacklog(t *testing.T) {
+	story(t, func(f *farm) {
+		start := sample.Now()
+		live, old := start-sample.Second, start-sample.Minute
+		all := []*sent{
+			f.sendTwinAt(start, "a", live, 1, 10),
+			f.sendTwinAt(start-20*sample.Millisecond, "a", old, 1, 10),
+			f.sendTwinAt(start+10*sample.Millisecond, "a", live, 11, 20),
+			f.sendTwinAt(start-40*sample.Millisecond, "b", old, 11, 20),
+			f.sendTwinAt(start-30*sample.Millisecond, "b", live, 21, 30),
+		}
+		arrivalOf := func(s *sent) sample.Time { return f.machines["a"].Log.Read(s.query()).Entries[0].Arrived }
+		for i := 2; i < len(all); i++ {
+			if early := arrivalOf(all[i-2]) - arrivalOf(all[i]); early >= 0 {
+				t.Errorf("message %d arrived %v before the one that it follows", i, time.Duration(early))
+			}
+		}
+	})
+}
