@@ -56,7 +56,7 @@ func (s *session) sendPieces(ctx context.Context) error {
 		if until := s.scheduler.bulkHeldUntil; until > now {
 			s.conn.HoldBulk(time.Duration(until - now))
 		}
-		inquiry := s.scheduler.inquiry()
+		inquiry, pause := s.scheduler.inquiry(), pauseAfter(now.UTC(), len(s.scheduler.jobs))
 		s.mu.Unlock()
 		if len(inquiry) > 0 {
 			if err := s.conn.Send(records.Pack(records.Up{Inquiry: inquiry}), satlink.Tail, 0); err != nil {
@@ -75,8 +75,20 @@ func (s *session) sendPieces(ctx context.Context) error {
 		if wakeAt = min(wakeAt, moreChecks); wakeAt <= now {
 			wakeAt = now + busyPoll
 		}
-		timer.Reset(time.Duration(min(wakeAt-now, sample.Hour)))
+		if timer.Reset(time.Duration(min(wakeAt-now, sample.Hour))); pause > 0 {
+			chans.Sleep(ctx, pause)
+		}
 	}
+}
+
+// pauseAfter returns how long answers gather after a look at some jobs. Each piece calls for a look at all of them,
+// so a backlog's tens of thousands would else take a whole processor. With fewer, no picture waits.
+func pauseAfter(began time.Time, jobs int) time.Duration {
+	const manyJobs, mostPerJob, longest = 1000, time.Microsecond, 25 * time.Millisecond
+	if jobs < manyJobs {
+		return 0
+	}
+	return min(chans.GatherAfter(began), time.Duration(jobs)*mostPerJob, longest)
 }
 
 // needsOf keeps a storm's late spans from passing for the ends of windows. Holders give the other pulls their classes.
