@@ -52,6 +52,7 @@
 // once a live, late or fetched sample lies outside its limits (glimpse.go), or if it lacked input while edges were away. Its
 // catch-up is then live work. One with an alert that is active or not final has the same head start. A review that is waiting
 // takes in what is listed beside its time meanwhile, and waits behind all others while more is coming.
+// One that expects nothing of a backlog lets that gather, and goes last (trickle.go).
 // A span that the front fetches afterwards needs none, so a new front backs up
 // to those just before it (moot.go). A task waits for its own channels to take in late spans, and for no other's
 // (edge/source/repair.go). A new owner whose rule has both brief and long tests starts on the brief ones, and leaves the rest to a

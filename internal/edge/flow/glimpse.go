@@ -13,6 +13,7 @@ import (
 
 // Glimpse takes an entry that this edge has logged. If it is late, and its values lie outside the limits of
 // some tasks that are to read that channel's past, those go first. It waits for none of them.
+// Otherwise their reviews may let more gather (trickle.go).
 func (r *Runner) Glimpse(e *log.Entry) {
 	if e.Arrived-e.Span.To <= records.OnTime || e.Flags&(log.Carry|log.Void) != 0 {
 		return
@@ -22,12 +23,11 @@ func (r *Runner) Glimpse(e *log.Entry) {
 	for kind, section := range e.Sections() {
 		g := sample.Group{Turbine: e.Turbine, Kind: kind}
 		c := channels[channelID{Group: g}]
-		if c == nil || !c.hasCalmReaders() {
+		if tasks = r.passes.guardedOn(g, tasks[:0]); c == nil || len(tasks) == 0 && !c.mayGather() {
 			continue
 		}
 		values := valuesIn(e.Form, section)
 		c.noteLate(e.Span, values)
-		tasks = r.passes.guardedOn(g, tasks[:0])
 		for _, t := range tasks {
 			if !t.calm.Holds(values) && !t.isGlimpsed.Swap(true) {
 				r.schedule(t)

@@ -117,9 +117,9 @@ func (c *channel) lateSoFar() (sample.Spans, stage.Range) {
 	return c.late.spans, c.late.values
 }
 
-// hasCalmReaders reports whether a range of its values could show any reader to be calm.
-func (c *channel) hasCalmReaders() bool {
+// mayGather reports whether a range of values could show any reader to be calm, and no parked frontier spares those their reviews.
+func (c *channel) mayGather() bool {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	return c.settling != 0
+	return c.settling != 0 && c.ahead == nil
 }

@@ -90,9 +90,9 @@ func TestASpanThatReachesBeyondTheFrontIsNotReviewedAtEachOfItsSteps(t *testing.
 			f.pushAt(2, source.Only, s, s+1)
 			time.Sleep(150 * time.Millisecond)
 		}
+		n := f.fetches.Load() - before
 		f.inject(faults{})
-		f.runUntil(130)
-		if n := f.fetches.Load() - before; n > 4 || len(f.waiver(2).Doubts) > 0 {
+		if f.runUntil(130); n > 4 || len(f.waiver(2).Doubts) > 0 {
 			t.Errorf("it took %d fetches, and left %v", n, f.waiver(2).Doubts)
 		}
 	})
@@ -113,4 +113,19 @@ func TestAReviewThatExpectsNothingGoesLastUntilItMayFindSomething(t *testing.T) 
 			t.Errorf("it has left %v", f.waiver(2).Doubts)
 		}
 	})
+}
+
+// The other work stands for the reviews of single turbines, which have less to read.
+func TestARuleAcrossTurbinesDoesNotReviewABacklogLast(t *testing.T) {
+	for length, isFirst := range map[sample.Time]bool{5: false, 60: true} {
+		story(t, "read nacelle temp | group by farm | take total | change over 5s | alert if above 70", func(f *farm) {
+			f.runUntil(200)
+			defer f.crowd(0)()
+			before := f.fetches.Load()
+			f.list(2, 100, 100+length)
+			if f.runUntil(205); (f.fetches.Load() > before) != isFirst {
+				t.Errorf("its review of %d s has made %d fetches", length, f.fetches.Load()-before)
+			}
+		})
+	}
 }

@@ -24,6 +24,8 @@ const (
 	longestWait = 30 * sample.Minute
 	// More late input is expected while old spans are listed within comesWithin of one another.
 	comesWithin = 3 * sample.Second
+	// A review of less than leastBacklog is mostly warm-up.
+	leastBacklog = 30 * sample.Second
 )
 
 // urgency is what says whether a task's work on the past goes first. Its task's mutex guards it.
@@ -71,8 +73,10 @@ func (t *task) goesFirst() bool {
 // A review reads its warm-up on both sides, however short its span. So while more is being listed, one that has yet to begin
 // goes behind all other work, and then takes in all that has come. An edge that has time to spare makes many, and a busy one few.
 // Those that expect nothing of a backlog go last of all, a turbine at a time, so that they share its legs and what its logs have read.
+// A rule across turbines has most to read, and no glimpse can hurry it. So its review of a backlog has a head start.
 func (t *task) reviewDue(v *review, goal sample.Time) context.Context {
 	left := t.toRead(v.run, goal)
+	ahead := min(left, goal-v.done) - headStart
 	due := func() sample.Time {
 		usual, isComing := t.due(v.asked, left), !v.hasBegun && sample.Now() < t.moreUntil
 		switch {
@@ -82,6 +86,8 @@ func (t *task) reviewDue(v *review, goal sample.Time) context.Context {
 		case isComing:
 			v.wasPutLast = true
 			return v.asked + longestWait
+		case t.isAcross() && t.calm == nil && t.dirty.Add(t.reviewing).Len() >= leastBacklog:
+			return t.due(v.asked, ahead)
 		}
 		return usual
 	}
