@@ -43,6 +43,7 @@ func (k *Keeper) Audit(table *route.Table, reported map[string]state.Audited) (s
 		k.audit.begun = true
 		last := reported[k.Self]
 		_ = k.log.OnceHad(log.Stamp(last.Own)) // If the disk fails, the log goes on trying.
+		k.noteLoneLost(table)
 		strays = k.straysBeforeRestart(log.Stamp(last.All))
 		k.checked.Store(true)
 	}

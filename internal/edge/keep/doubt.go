@@ -56,6 +56,8 @@ type doubt struct {
 	unpaired sample.Time
 	// unpairedDamage is the same for a loss by damage, which a census may have ruled out.
 	unpairedDamage sample.Time
+	// lone is when an edge that is away, or has a new disk, may have taken entries that found no second one.
+	lone []Missing
 }
 
 // doubtOf takes the disks of the edges that have answered.

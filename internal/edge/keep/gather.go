@@ -153,6 +153,7 @@ func (k *Keeper) Gather(ctx context.Context, q log.Query) *Gathered {
 		g.Lost = append(g.Lost, reply.Lost...)
 	}
 	g.doubt = doubtOf(table, disks)
+	g.lone = k.loneOutOfReach(table, disks)
 	return g
 }
 

@@ -8,11 +8,12 @@ import (
 	"github.com/windsnap/windsnap/internal/edge/route"
 	"github.com/windsnap/windsnap/internal/edge/state"
 	"github.com/windsnap/windsnap/internal/sample"
+	"github.com/windsnap/windsnap/internal/snapshot/records"
 )
 
 // loneStrays is the entries that may never have had a second disk.
 //
-// A read takes one edge that is away for no loss, so it goes without these and doesn't know it. So each is
+// Unless they are of a time without a quorum, a read takes one edge that is away for no loss, and doesn't know that it lacks them. So each is
 // listed again once the census has given it a second disk, and until then whenever this edge has become live.
 type loneStrays struct {
 	// They all lie between these stamps. from is zero if there are none.
@@ -77,6 +78,39 @@ func (l *loneStrays) listAgain(strays []state.Late, self state.Member) []state.L
 		strays = AddLate(strays, stray)
 	}
 	return strays
+}
+
+// loneOutOfReach takes the disks of the edges that have answered a read.
+func (k *Keeper) loneOutOfReach(table *route.Table, disks map[string]disk) (missing []Missing) {
+	for _, edge := range table.Edges() {
+		disk, answered := disks[edge]
+		if answered && !isNew(table, edge, disk) {
+			continue
+		}
+		var spans sample.Spans
+		k.Read(func(farm *state.State) { spans = farm.KeptSingly(edge) })
+		if answered {
+			missing = appendMissing(missing, spans.Clip(sample.Span{To: disk.Born}), Missing{Reason: records.CopiesLost})
+		} else {
+			missing = appendMissing(missing, spans, Missing{Reason: records.EdgesAway})
+		}
+	}
+	return missing
+}
+
+// noteLoneLost has a new log say that for good. The ledger forgets it with this edge's next report.
+func (k *Keeper) noteLoneLost(table *route.Table) {
+	var spans sample.Spans
+	k.Read(func(farm *state.State) { spans = farm.KeptSingly(k.Self) })
+	for _, span := range spans.Clip(sample.Span{To: k.log.Born()}) {
+		losses := map[int][]log.Loss{}
+		for turbine, lanes := range table.Lanes {
+			for _, lane := range lanes {
+				losses[turbine] = append(losses[turbine], log.Loss{Kinds: lane.Kinds, Span: span, Reason: records.CopiesLost})
+			}
+		}
+		_ = k.log.NoteLost(losses) // If the disk fails, the span is still missing, for a less exact reason.
+	}
 }
 
 // hasLone is for the edge's status.

@@ -45,7 +45,7 @@ func (g *Gathered) Explain(kind sample.KindID) (missing []Missing) {
 			missing = appendMissing(missing, final, like)
 		}
 	}
-	return missing
+	return append(missing, g.lone...)
 }
 
 // WhyNoCopy is the reason for entries that went with their edges. They aren't lost while one may return with them.
@@ -69,7 +69,7 @@ func (g *Gathered) Doubts(kind sample.KindID) (doubts []Missing) {
 	if through == sample.Forever {
 		return appendMissing(nil, batched.Holes(allTime), Missing{Reason: records.EdgesAway})
 	}
-	if len(g.Lost) == 0 && through == -sample.Forever {
+	if len(g.Lost)+len(g.lone) == 0 && through == -sample.Forever {
 		return nil
 	}
 	for i := range g.logs {

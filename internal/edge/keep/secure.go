@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/windsnap/windsnap/internal/edge/mesh"
+	"github.com/windsnap/windsnap/internal/edge/state"
 	"github.com/windsnap/windsnap/internal/sample"
 )
 
@@ -51,7 +52,7 @@ func (k *Keeper) noteOutcome(h *held) {
 	}
 }
 
-// hasUnkept reports whether a source stage has lately had an entry that the log refused, or that found no second disk.
+// hasUnkept reports whether a source stage has lately had an entry that the log refused, or has one that still awaits a second disk.
 func (k *Keeper) hasUnkept(request secureRequest) bool {
 	k.mu.Lock()
 	defer k.mu.Unlock()
@@ -60,7 +61,7 @@ func (k *Keeper) hasUnkept(request secureRequest) bool {
 			return true
 		}
 	}
-	return false
+	return !k.count.stuck && slices.ContainsFunc(k.audit.lone.abandoned, func(late state.Late) bool { return request.covers(late.Turbine) })
 }
 
 func (k *Keeper) awaitDisks(ctx context.Context, request secureRequest) error {

@@ -97,6 +97,21 @@ func (s *State) HeardSingly(span sample.Span) sample.Spans {
 	return slices.DeleteFunc(accounted.Minus(s.Deaf), isMoment).Clip(span)
 }
 
+// KeptSingly returns the times without a quorum of which an edge may have the only copies. Its audit stays short of those until they have a second.
+func (s *State) KeptSingly(edge string) (spans sample.Spans) {
+	var unaudited sample.Spans
+	audited := s.Audited[edge]
+	for _, still := range s.Standstills {
+		unaudited = unaudited.Add(still.Span.Clip(sample.Span{From: sample.Time(audited.All), To: sample.Time(audited.Own)}))
+	}
+	for _, part := range unaudited.Minus(s.Deaf) {
+		if part.Len() > Pause {
+			spans = spans.Add(sample.Span{From: part.From - Pause, To: part.To}) // A message has samples from before its arrival.
+		}
+	}
+	return spans
+}
+
 // SilencesUnjudged returns when a line may lack a "silent" alert, if nobody listened in some spans. Each count starts afresh after one.
 func (s *State) SilencesUnjudged(line *Line, unheard sample.Spans) (spans sample.Spans) {
 	count := s.Rules[line.Latest()].Plan.LongestSilence()
