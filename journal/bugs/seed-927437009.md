@@ -4,9 +4,11 @@
 
 **How it shows.** An OPC UA node with an empty `on change` lags by 2.4 s. Its turbine's lane moves, as an edge returns, between a change and its publishing. A snapshot by hand, minutes later, has one made sample of the old value, 1.8 s after the change. The alerts are right.
 
-**What is known.** All three readers void that time, and the sample has its age. Every read that had a void took the sample back, as it did the one a second earlier, which is not in the record.
-No read met both when that snapshot was taken. So headquarters probably still has the sample in an earlier alert's piece, and gives it from there.
+**Cause.** Headquarters keeps a sample that a later piece lacks, unless that has a note that samples have moved. Only a read of the logs gave that note, and a live feed did not.
+The old primary had sent the sample. The new one's feed began before it, after the void, and its recording of that span was sent as the later piece.
 
-**It is open.** That piece has not been traced.
+**A wrong guess** was that a read had missed the void.
 
-**Test.** The seed, in order 0.
+**Fix.** A feed gives the note too. That covers samples which a clock's correction has moved.
+
+**Tests.** `TestAFeedSaysWhereALateChangeHasTakenSamplesBack`. The seed passes, and is among those that once failed.

@@ -271,6 +271,7 @@ func (f *Feed) byClock(now sample.Time) sample.Time {
 // give moves the frontier, with or without that of hearings.
 func (f *Feed) give(to, now sample.Time, isHeard bool) Stretch {
 	stretch := f.read(sample.Span{From: f.through, To: to}, isHeard)
+	stretch.Emptied = stretch.Emptied.Union(f.group.emptied.Clip(stretch.Span)) // Headquarters may have had those samples from the lane's last primary.
 	f.through, f.lull = to, Lull{}
 	if n := len(stretch.Holes); n > 0 {
 		f.holed = stretch.Holes[n-1].Span.To
