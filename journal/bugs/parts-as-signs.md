@@ -13,6 +13,10 @@ The changes of a kind with several sensors wait for the last part, or the sessio
 
 **Cost.** A reader that stays behind vouches for no switch until it has caught up, as in 0.6.0, and its silences wait.
 
-**What is left,** by reading. Half a million changes are written at once, so in a longer backlog a sensor can still be restated by the changes of another of its kind.
+**A false silence was left,** which looked like the doing of a backlog that never ends. The hold began with the first part, which takes two notifications to gather, and the silence fell due before that. It now begins with the first notification.
 
-**Tests.** `TestAPartOfABacklogShowsNothingOfAnotherSensor` and `TestTheChangesOfABacklogWaitForItsLastPart`. Both of the finder's scripts pass.
+**What is left.** At most half a million changes wait. Beyond that, those go first that every sensor of their kind has passed. If the rest are still too many, as where a busy kind has a quiet sensor, all are written, and a sensor can be restated by another's changes until its own come.
+To keep them all would need unbounded memory. A loss for each such sensor, taken back with the last part, would stay as a gap if the writer changed meanwhile. It was not built.
+
+**Tests.** `TestAPartOfABacklogShowsNothingOfAnotherSensor`, `TestTheChangesOfABacklogWaitForItsLastPart`, `TestABacklogIsHeldBackFromItsFirstNotification` and `TestOfTooManyChangesThoseWaitWhoseKindIsNotThrough`. The finders' three scripts pass.
+`TestKnownAChangeInAVeryLongBacklogRestatesNoOtherSensor` is an expected failure.

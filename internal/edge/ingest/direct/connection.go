@@ -204,7 +204,7 @@ func (c *connection) noteLeft(mustWait, isPart bool) {
 func (c *connection) left(now sample.Time) sample.Span {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	if c.leftSince == 0 || c.problem != "" || now-c.awaited > series.AliveGap+c.load.grace(c.awaited) {
+	if c.leftSince == 0 || now-c.awaited > series.AliveGap+c.load.grace(c.awaited) {
 		return sample.Span{}
 	}
 	span := sample.Span{From: c.leftSince, To: now + sample.Second}
@@ -231,7 +231,9 @@ func (c *connection) Receiving() {
 	now := sample.Now()
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	c.awaited, c.hasLapsed = now, c.hasLapsed || !c.isAnswered(now)
+	if c.awaited, c.hasLapsed = now, c.hasLapsed || !c.isAnswered(now); c.hasLapsed { // A backlog has begun, whose first part may take seconds.
+		c.leftSince = cmp.Or(c.leftSince, now-sample.Second)
+	}
 }
 
 // isAnswered reports whether the device is not overdue. It needs the mutex held.
@@ -291,7 +293,7 @@ func (c *connection) Interrupted(err error) {
 	if c.problem == "" || c.gaps.open() != nil {
 		c.gaps.begin(c.heard, err)
 	}
-	c.problem = problem
+	c.problem, c.leftSince = problem, 0
 }
 
 func (c *connection) Warn(warnings []string) {

@@ -2,6 +2,7 @@ package direct
 
 import (
 	"context"
+	"log/slog"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -60,6 +61,25 @@ func TestASpanIsKeptOnlyWithAllItsParts(t *testing.T) {
 		time.Sleep(20 * time.Second)
 		if s := owner.Statuses()[ID{Turbine: 1, Protocol: catalog.OPCUA}]; !s.Kept.Covers(span) {
 			t.Errorf("in the end it has %+v", s)
+		}
+	})
+}
+
+// The server has been out of reach, and the first part of its backlog has yet to be gathered.
+func TestABacklogIsHeldBackFromItsFirstNotification(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		line := &connection{ctx: t.Context(), log: slog.New(slog.DiscardHandler), connected: sample.Now(), awaited: sample.Now(), pace: step}
+		isHeld := func() bool { return line.left(sample.Now()).Has(sample.Now()) }
+		if line.Receiving(); isHeld() {
+			t.Error("a message that is on time is held back")
+		}
+		line.Interrupted(NotConnected)
+		time.Sleep(10 * time.Second)
+		if line.Receiving(); !isHeld() {
+			t.Error("it is not held back")
+		}
+		if line.Interrupted(NotConnected); isHeld() {
+			t.Error("it is held back while it is out of reach")
 		}
 	})
 }

@@ -287,22 +287,6 @@ func (sub *subscription) deliverRest() {
 	}
 }
 
-// keepChanges moves a part's changes to the next message, unless they are too many, or alone in their kinds. One would show the rest of its kind to be alive, and unchanged.
-// The server is then not told of the part either.
-func (sub *subscription) keepChanges(part *direct.Message) {
-	next, isChange := &sub.message, func(r direct.Reading) bool { return sub.items[r.Sensor].OnChange && sub.items[r.Sensor].Sensors > 1 }
-	for _, r := range part.Readings {
-		if isChange(r) {
-			next.Readings = append(next.Readings, r)
-		}
-	}
-	if n := len(next.Readings); n == 0 || n >= perMessage/2 {
-		next.Readings = next.Readings[:0]
-		return
-	}
-	part.Readings, part.Logged, next.Logged = slices.DeleteFunc(part.Readings, isChange), nil, part.Logged
-}
-
 // add takes the notification that is due.
 func (sub *subscription) add(n *notification) error {
 	span := &sub.message.Span
