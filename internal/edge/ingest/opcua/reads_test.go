@@ -234,12 +234,13 @@ func (c *oneAtATime) Close(token *ua.NodeID) bool {
 	return true
 }
 
+// It allows four sessions, of which the other edge has one.
 func TestASlowNodeHoldsUpNoNotificationOfAServerThatTakesOneRequestAtATime(t *testing.T) {
 	for _, takes := range []time.Duration{3 * time.Second, 12 * time.Second} {
 		synctest.Test(t, func(t *testing.T) {
 			began := sample.Now()
 			mends := began + sample.Minute
-			s := &bridged{nodes: 100, takes: takes, isSerial: true, mostSessions: 4, isSlow: func(node uint32) bool { return node == 7 && sample.Now() < mends }}
+			s := &bridged{nodes: 100, takes: takes, isSerial: true, mostSessions: 3, isSlow: func(node uint32) bool { return node == 7 && sample.Now() < mends }}
 			line, d := s.connect(t)
 			time.Sleep(time.Minute)
 			s.check(t, line, d, began+45*sample.Second, 1500*sample.Millisecond, 7)
@@ -251,9 +252,10 @@ func TestASlowNodeHoldsUpNoNotificationOfAServerThatTakesOneRequestAtATime(t *te
 	}
 }
 
+// The other edge has two of its four.
 func TestSuchAServerWithNoRoomForASecondSessionStillGivesEveryNode(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		s := &bridged{nodes: 20, takes: 2500 * time.Millisecond, isSerial: true, mostSessions: 3, isSlow: func(node uint32) bool { return node == 7 }}
+		s := &bridged{nodes: 20, takes: 2500 * time.Millisecond, isSerial: true, mostSessions: 2, isSlow: func(node uint32) bool { return node == 7 }}
 		line, d := s.connect(t)
 		time.Sleep(time.Minute)
 		line.Look(func(g *directtest.Got) {
@@ -267,5 +269,23 @@ func TestSuchAServerWithNoRoomForASecondSessionStillGivesEveryNode(t *testing.T)
 				}
 			}
 		})
+	})
+}
+
+func TestSuchAServerIsAskedAgainOnceADeadEdgesSessionsHaveEnded(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		s := &bridged{nodes: 4, takes: 3 * time.Second, isSerial: true, mostSessions: 1, isSlow: func(node uint32) bool { return node == 2 }}
+		line, d := s.connect(t)
+		time.Sleep(keptFor)
+		s.mu.Lock()
+		s.mostSessions = 3
+		s.mu.Unlock()
+		time.Sleep(30 * time.Second)
+		s.mu.Lock()
+		s.longestWait = 0
+		s.mu.Unlock()
+		since := sample.Now()
+		time.Sleep(30 * time.Second)
+		s.check(t, line, d, since, 1500*sample.Millisecond, 2)
 	})
 }

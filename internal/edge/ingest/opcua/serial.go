@@ -13,10 +13,11 @@ import (
 // before it leaves the old one. From then on suspects are asked for in a second session, which is open only while there are any.
 
 const (
-	// A server that has refused a move or a second session is not asked again for refusalLasts.
+	// A server that has refused a move is not asked again for refusalLasts, and one that has refused a second session for up to that.
 	refusalLasts = 5 * time.Minute
-	// spareSessions are left for the edges that take over, since a dead one's last for keptFor.
-	spareSessions = 2
+	// spareSessions are left for an edge that takes over, since a dead one's last for keptFor. So on a server that allows four,
+	// one of the two edges gets a second, and writes what the other is late with.
+	spareSessions = 1
 )
 
 // serial is a subscription's dealings with such a server.
@@ -27,6 +28,8 @@ type serial struct {
 	lastSort readSort
 	// moveAfter is when a move may next be tried.
 	moveAfter time.Time
+	// fullFor is how long it has last waited for room.
+	fullFor time.Duration
 }
 
 // secondSession has none until that is needed.
@@ -111,7 +114,8 @@ func (second *secondSession) open(ctx context.Context, first *session) (*session
 
 // doWithoutSecond has all nodes asked for together again, for a while.
 func (sub *subscription) doWithoutSecond() {
-	sub.second, sub.moveAfter, sub.isNews = nil, time.Now().Add(refusalLasts), true
+	sub.fullFor = min(max(keptFor, 2*sub.fullFor), refusalLasts)
+	sub.second, sub.moveAfter, sub.isNews = nil, time.Now().Add(sub.fullFor), true
 	for i := range sub.items {
 		sub.items[i].suspicion = suspicion{}
 	}
