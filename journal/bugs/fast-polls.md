@@ -9,6 +9,10 @@ An edge that starts with such a clock did no harm, since it is given no turbine.
 
 **Fix.** An edge gives up its Modbus connections while its clock is over 5 s from most others'. After a step the mesh shows that at once, so no message of the wrong time is kept. The same run then had no wrong sample or alert.
 
-**What is left.** An edge that reaches no other can't tell. One that is 2 to 5 s off goes on polling.
+**What is left.** An edge that reaches no other can't tell a wrong step from one that puts the whole farm right, and would lose all samples by giving up. One that is 2 to 5 s off goes on polling.
 
-**Tests.** `TestAnEdgeWhoseClockIsFarOffDatesNoPoll` and `TestAClockIsFarOffFromTheMomentThatItIsSet`.
+**What failed** for that: from 2 s on, it left the polls to a reader whose clock was right (`experiments/better-clocks`). On real processes, with one edge 3 s off, all alerts then had their true times.
+But an edge that is ahead still has its lanes, and takes the right samples for 3 s old. `silent for 2s` rang and was withdrawn 25 times in a minute, where it had not rung at all. With one of the other two edges dead, the times were wrong again.
+That would need the farm to take lanes from such an edge too.
+
+**Tests.** `TestAnEdgeWhoseClockIsFarOffDatesNoPoll` and `TestAClockIsFarOffFromTheMomentThatItIsSet`. `TestKnownAnEdgeThatIsAloneFindsItsClockFarOff` is an expected failure.
