@@ -14,8 +14,13 @@ A loss stands if the value before it is one that only this edge saw, since nobod
 | Put the marks off until it is back | It alerts on those values meanwhile, and may die first |
 | Void all that it wrote alone | A pulse that only it saw would be lost, with its alert |
 
-**What is left.** The marks stand if the edge restarts before it is back, or an import comes between. So they do if the others have missed a poll of any sensor in that time, or at eight times since.
-An independent test of the fix still had such a gap, of up to 1 s, in one of twelve freezes of 1.5 s on a busy computer. It was not traced.
-A record may list them for a moment before they are taken back.
+**That left two kinds,** which an independent test found as gaps of up to 1 s after freezes.
 
-**Tests.** `TestWhatOnlyAnEdgeThatIsCutOffMissesIsNoGap` and `TestAPulseThatOnlyAnEdgeThatIsCutOffSawDoesNotHoldThroughWhatItMisses`. `TestKnownWhatACutOffEdgeMissedBeforeItsRestartIsNoGap` is an expected failure.
+- Only the edge's process knew which marks to take back, so they stood if it restarted first. A source stage now takes back any such mark as it reads it, if a connection has missed no change since, and the value before it is not that edge's alone (`series/lone.go`).
+- A poll that the others missed of any sensor counted as one of every switch, and a busy edge misses some at 10 Hz. A status now also has the times in which no change was missed. 0.6.0 passes over those.
+
+**What is left.** A mark stands if its edge restarts, and each other connection has missed a change or ended since. It also stands if nobody has vouched again by the time that the farm first reads it.
+A record may list marks for a moment before they are taken back.
+
+**Tests.** `TestWhatOnlyAnEdgeThatIsCutOffMissesIsNoGap`, `TestWhatACutOffEdgeMissedBeforeItsRestartIsNoGap`, `TestAValueOutlastsAPollThatTheStandbyMadeThoughItMissedOthers` and `TestAPulseThatOnlyAnEdgeThatIsCutOffSawDoesNotHoldThroughWhatItMisses`.
+`TestKnownWhatACutOffEdgeMissedIsNoGapThoughTheOthersMissLater` is an expected failure.

@@ -16,13 +16,27 @@ type Birth struct {
 	EndsAlone bool
 }
 
-// Births returns those that no carry has seen end, and the time of the last carry, or zero.
-func Births(had []log.Entry, shape Shape) (open []Birth, carried sample.Time) {
-	arrivals := map[uint64][]sample.Time{}
+// LooseEnds is what processes may have left unsaid of a group's values.
+type LooseEnds struct {
+	// Births has those that no carry has seen end.
+	Births []Birth
+	Lone   []Lone
+	// Retractions are due if another connection has missed nothing since their times.
+	Retractions []Reading
+	// Carried is the time of the last carry, or zero.
+	Carried sample.Time
+}
+
+// LooseEndsIn takes what the logs have from some time on.
+func LooseEndsIn(had []log.Entry, shape Shape, from sample.Time) (ends LooseEnds) {
+	arrivals, whole := map[uint64][]sample.Time{}, sample.Time(0)
 	for _, e := range distinct(had, shape.Kind, func(*log.Entry) bool { return true }) {
 		arrivals[e.ID.Taker] = append(arrivals[e.ID.Taker], e.Arrived)
-		if e.Flags&log.Carry != 0 {
-			carried = max(carried, e.Span.To)
+		if e.Flags&log.Carry == 0 {
+			continue
+		}
+		if ends.Carried = max(ends.Carried, e.Span.To); e.Span.To <= from {
+			whole = max(whole, e.Span.To)
 		}
 	}
 	g := gather(had, shape)
@@ -31,12 +45,17 @@ func Births(had []log.Entry, shape Shape) (open []Birth, carried sample.Time) {
 			if n, _ := slices.BinarySearch(arrivals[c.Taker], c.Replaced); n > 0 {
 				c.Heard = max(c.Heard, arrivals[c.Taker][n-1])
 			}
-			if c.Replaced > carried || c.Outlived {
-				open = append(open, Birth{c, i, g.sensors[i].endsAlone(&c)})
+			if c.Replaced > ends.Carried || c.Outlived {
+				ends.Births = append(ends.Births, Birth{c, i, g.sensors[i].endsAlone(&c)})
 			}
 		}
+		for _, l := range g.sensors[i].lone(whole) {
+			l.sensor, l.heard = i, slices.Max(append(arrivals[l.Taker], l.Arrived))
+			ends.Lone = append(ends.Lone, l)
+		}
+		ends.Retractions = append(ends.Retractions, g.retractions(i, whole)...)
 	}
-	return open, carried
+	return ends
 }
 
 // Doubt returns the notice that ends the connection, given a time at which its taker was still alive.

@@ -34,8 +34,7 @@ func (c *connection) change() Reading {
 
 // giveUp does what a primary does once it takes the edge for gone.
 func (c *connection) giveUp() {
-	births, _ := Births(found(c.entries, Around(c.shape, between(c.now, c.now))), c.shape)
-	for _, b := range births {
+	for _, b := range LooseEndsIn(found(c.entries, Around(c.shape, between(c.now, c.now))), c.shape, t0+c.now).Births {
 		c.log(others, b.Doubt(t0+c.now))
 	}
 }

@@ -67,39 +67,73 @@ type orphans struct {
 	undecided bool
 }
 
-func (c *channel) findOrphans(ctx context.Context, had []log.Entry) (found orphans) {
-	var births []series.Birth
-	sched.Do(ctx, func() { births, found.carried = series.Births(had, c.shape) })
-	if len(births) == 0 {
+func (c *channel) findOrphans(ctx context.Context, had []log.Entry, from sample.Time) (found orphans) {
+	var ends series.LooseEnds
+	sched.Do(ctx, func() { ends = series.LooseEndsIn(had, c.shape, from) })
+	for _, r := range ends.Retractions { // A mark's own process takes it back too, unless it ends first.
+		if isRead, _ := c.orphaned(&r); isRead {
+			found.doubts = append(found.doubts, r)
+		}
+	}
+	if found.carried = ends.Carried; len(ends.Births)+len(ends.Lone) == 0 {
 		return found
 	}
 	led := c.Ledger.Led()
 	c.lock()
 	t := c.watchTakers(c.table, sample.Now())
 	c.unlock()
-	for _, b := range births {
-		alive, known := t.alive[b.Taker]
+	// lastAlive takes a time that a process is known to have outlived, or zero.
+	lastAlive := func(taker uint64, outlived sample.Time) (alive sample.Time, hasGone bool) {
+		alive, known := t.alive[taker]
 		if !known {
-			alive = c.lastKnownAlive(&b, found.carried)
+			alive = max(c.lastKnownAlive(taker), outlived) - reachOutlasts
 		}
-		switch {
-		case t.inReach[b.Taker]:
-		case t.inView(b.Taker) || !led:
-			found.undecided = true
-		default:
+		isUndecided := !t.inReach[taker] && (t.inView(taker) || !led)
+		found.undecided = found.undecided || isUndecided
+		return alive, !t.inReach[taker] && !isUndecided
+	}
+	for _, b := range ends.Births {
+		outlived := found.carried // No carry passes a birth whose process may have gone.
+		if b.Outlived {
+			outlived = 0
+		}
+		if alive, hasGone := lastAlive(b.Taker, outlived); hasGone {
 			c.endOrphan(&found, &b, alive)
+		}
+	}
+	for _, l := range ends.Lone {
+		if alive, hasGone := lastAlive(l.Taker, 0); hasGone || l.GivenUp != 0 {
+			c.endLone(&found, &l, alive)
 		}
 	}
 	return found
 }
 
+// orphaned is Options.Orphaned, for a notice's gateway and time.
+func (c *channel) orphaned(notice *series.Reading) (isRead, mayVouch bool) {
+	if c.Orphaned == nil {
+		return false, false
+	}
+	return c.Orphaned(c.group, notice.Gateway, notice.Time)
+}
+
+// endLone takes a value that its process no longer reads.
+func (c *channel) endLone(found *orphans, l *series.Lone, alive sample.Time) {
+	switch loss, isDue := l.Loss(alive); {
+	case !isDue:
+	case sample.Span{From: l.Arrived - sample.Second, To: l.Arrived + series.AliveGap}.Has(sample.Now()): // The other may be about to report it too.
+		found.undecided = true
+		c.takers.changed.Store(true)
+	default:
+		found.doubts = append(found.doubts, loss)
+		c.orphaned(&loss)
+	}
+}
+
 // endOrphan takes a birth whose process was alive at some time, and has gone.
 func (c *channel) endOrphan(found *orphans, b *series.Birth, alive sample.Time) {
 	doubt := b.Doubt(alive)
-	var isRead, mayVouch bool
-	if c.Orphaned != nil {
-		isRead, mayVouch = c.Orphaned(c.group, doubt.Gateway, doubt.Time)
-	}
+	isRead, mayVouch := c.orphaned(&doubt)
 	switch isReplaced := b.Replaced != sample.Forever; {
 	case !isRead || b.EndsAlone || !isReplaced && !mayVouch:
 		found.doubts = append(found.doubts, doubt)
@@ -111,25 +145,21 @@ func (c *channel) endOrphan(found *orphans, b *series.Birth, alive sample.Time) 
 	}
 }
 
-// lastKnownAlive is for a birth whose process this one has never had in reach.
-func (h *host) lastKnownAlive(b *series.Birth, carried sample.Time) (alive sample.Time) {
-	h.Ledger.Read(func(farm *state.State) { alive = farm.LivedThrough(b.Taker) })
-	alive = min(max(alive, h.Presence.Diary(time.Now()).LivedThrough(b.Taker)), sample.Now())
-	if !b.Outlived {
-		alive = max(alive, carried) // No carry passes a birth whose process may have gone.
-	}
-	return alive - reachOutlasts
+// lastKnownAlive is for a process that this one has never had in reach.
+func (h *host) lastKnownAlive(taker uint64) (alive sample.Time) {
+	h.Ledger.Read(func(farm *state.State) { alive = farm.LivedThrough(taker) })
+	return min(max(alive, h.Presence.Diary(time.Now()).LivedThrough(taker)), sample.Now())
 }
 
 // doubtOrphans logs a Doubt for each birth whose process has gone, and reports whether it has. It is given the entries of a span,
 // and returns how far in that a carry may go: one that passed an undecided birth would hide when that was last known to hold.
 func (c *channel) doubtOrphans(ctx context.Context, had []log.Entry, read sample.Span) (logged bool, through sample.Time) {
-	found := c.findOrphans(ctx, had)
+	found := c.findOrphans(ctx, had, read.From)
 	if len(found.doubts) > 0 {
 		// A doubt begins after the last that its process took, which may be at any time since the carry.
 		// It may also be logged already, beyond a frontier that is behind.
 		since := sample.Span{From: min(read.From, found.carried), To: sample.Forever}
-		found = c.findOrphans(ctx, c.entries(ctx, since, false).Entries)
+		found = c.findOrphans(ctx, c.entries(ctx, since, false).Entries, since.From)
 	}
 	err := c.logNotices(ctx, found.doubts)
 	if found.undecided || err != nil {

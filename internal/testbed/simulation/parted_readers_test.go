@@ -113,8 +113,26 @@ func TestWhatOnlyAnEdgeThatIsCutOffMissesIsNoGap(t *testing.T) {
 	play(kill, byOPCUA, (*readRun).diesAlone)
 }
 
+// It restarts before it can take back its marks.
+func TestWhatACutOffEdgeMissedBeforeItsRestartIsNoGap(t *testing.T) {
+	for _, how := range []troubleKind{hangs, unreachable} {
+		playParted(t, how, byModbus, func(r *readRun) {
+			r.missesPolls(how)
+			r.add(fault{kind: kill, at: 26 * second, length: 7 * second, farm: 1, machine: 1})
+		}, (*readRun).checkAll)
+	}
+}
+
 func TestAPulseThatOnlyAnEdgeThatIsCutOffSawDoesNotHoldThroughWhatItMisses(t *testing.T) {
 	playLonePulse(t, hangs, func(r *readRun) { r.missesPolls(hangs) })
+}
+
+func TestAPulseThatOnlyACutOffEdgeSawDoesNotOutlastIt(t *testing.T) {
+	playLonePulse(t, kill, (*readRun).diesAlone)
+	playLonePulse(t, "the door opens before it is back", func(r *readRun) {
+		r.open = sample.Spans{{From: 25 * second, To: 26 * second}}
+		r.diesAlone()
+	})
 }
 
 // playLonePulse has only the first edge see the door open, just before it fails.
@@ -139,7 +157,7 @@ func playLonePulse(t *testing.T, name any, fail func(*readRun)) {
 		r.check(download.Each(func(s *api.Sample) error {
 			if sample.Time(s.Time) <= later {
 				isOpen[s.Stream], pulses = s.Value == 1, pulses+int(s.Value)
-			} else if s.Value == 1 {
+			} else if t := sample.Time(s.Time); s.Value == 1 && r.value(doorSensor, t)+r.value(doorSensor, t-scanEvery) == 0 {
 				r.Errorf("%v is open at %.3f s", s.Stream, (sample.Time(s.Time) - r.run.origin).Seconds())
 			}
 			return nil

@@ -217,8 +217,7 @@ func (f *farm) serve(ctx context.Context, e *edge, line Line) error {
 func (f *farm) kill(name string) {
 	var doubts [3][]series.Reading
 	for kind := range sample.KindID(3) {
-		births, _ := series.Births(f.Entries(1), series.Shape{Kind: kind, Sensors: 1, OnChange: true})
-		for _, birth := range births {
+		for _, birth := range series.LooseEndsIn(f.Entries(1), series.Shape{Kind: kind, Sensors: 1, OnChange: true}, 0).Births {
 			doubts[kind] = append(doubts[kind], birth.Doubt(sample.Now()-sample.Second))
 		}
 	}

@@ -233,8 +233,15 @@ func (r *reader) await(messages []*held, share Set, b *batch) {
 
 // with adds a message to some spans of a Status, unless it lacks more than that says. It needs the mutex held.
 func (r *reader) with(spans sample.Spans, m *held) sample.Spans {
-	if m.Lacks == "" && !m.IsPart && !m.regains && m.Unread.minus(r.unread) == "" {
-		spans = spans.Add(m.Span)
+	if m.Lacks != "" {
+		return spans
+	}
+	return r.withSpan(spans, m, m.Span)
+}
+
+func (r *reader) withSpan(spans sample.Spans, m *held, span sample.Span) sample.Spans {
+	if !m.IsPart && !m.regains && m.Unread.minus(r.unread) == "" {
+		spans = spans.Add(span)
 	}
 	return spans[max(0, len(spans)-mostSpans):]
 }

@@ -26,7 +26,7 @@ func (r *reader) awaitRivals(ctx context.Context, m *held) rivals {
 	if m.read-r.heard > slack && r.heard != 0 {
 		r.away = sample.Span{From: r.heard, To: m.read}
 	}
-	hasLoss := m.Pauses != nil || m.Lacks != "" && slices.ContainsFunc(m.Readings, func(reading Reading) bool { return reading.Lost })
+	hasLoss := m.Pauses != nil || m.hasLoss()
 	if !hasLoss && (m.Unread == r.unread || !r.hasChanges) {
 		return v
 	}
@@ -37,6 +37,19 @@ func (r *reader) awaitRivals(ctx context.Context, m *held) rivals {
 		v = r.rivals(sample.Now())
 	}
 	return v
+}
+
+func (m *Message) hasLoss() bool {
+	return m.Lacks != "" && slices.ContainsFunc(m.Readings, func(r Reading) bool { return r.Lost })
+}
+
+// noteWatched takes each message. A loss lasts until its message was read, which may be beyond that one's span. It needs the mutex held.
+func (r *reader) noteWatched(m *held) {
+	if m.hasLoss() {
+		r.lostUntil = m.read - m.lag
+	} else if m.Lacks == "" || m.Lacks == PollMissed {
+		r.watched = r.withSpan(r.watched, m, m.Span.Clip(sample.Span{From: r.lostUntil, To: sample.Forever}))
+	}
 }
 
 // addPauses makes the values unsure in a message's pauses, unless another connection read them then.
@@ -87,7 +100,7 @@ func (r *reader) noteUnread(m *held, v *rivals) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	if m.regains = r.unread.minus(m.Unread) != ""; m.regains {
-		r.read, r.kept = nil, nil
+		r.read, r.kept, r.watched = nil, nil, nil
 	}
 	r.unread = m.Unread
 }

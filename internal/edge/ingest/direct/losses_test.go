@@ -41,6 +41,20 @@ func TestAValueOutlastsAPollThatOnlyTheStandbyMade(t *testing.T) {
 	})
 }
 
+// The standby misses polls too, but none of the door's.
+func TestAValueOutlastsAPollThatTheStandbyMadeThoughItMissedOthers(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		f := newFarm(t, true)
+		missed := sample.Now() + 5*sample.Second
+		f.edges["a"].missesAt.Store(int64(missed))
+		f.edges["b"].missesPolls.Store(true)
+		time.Sleep(30 * time.Second)
+		if got := f.Read(1, door, sample.Span{From: missed - 5*sample.Second, To: missed + 5*sample.Second}); len(got.Holes) > 0 {
+			t.Errorf("the door is unknown for %+v", got.Holes)
+		}
+	})
+}
+
 // A rule that the door gates would miss the connection's first samples.
 func TestAValueIsKnownFromItsConnectionsFirstSample(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {

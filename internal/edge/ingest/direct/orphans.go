@@ -28,8 +28,10 @@ func (all *Readers) Orphaned(g sample.Group, of uint32, at sample.Time) (isRead,
 	var vouched sample.Time
 	for _, s := range statuses {
 		// Its spans go by another clock, so only their length counts.
-		n := len(s.Read)
-		isRead = isRead || s.Live && len(s.Unread) == 0 && n > 0 && s.Read[n-1].To >= s.Through && s.Read[n-1].Len() >= now-at+sample.Second
+		if watched := s.watched(); s.Live && len(s.Unread) == 0 && len(watched) > 0 {
+			last := watched[len(watched)-1]
+			isRead = isRead || last.To >= s.Through && last.Len() >= now-at+sample.Second
+		}
 		if s.Live {
 			vouched = max(vouched, s.Vouched)
 		}

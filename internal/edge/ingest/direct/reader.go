@@ -54,6 +54,7 @@ type reader struct {
 	liveFrom  sample.Time // When messages last began to come, or went on after a pause that was not this edge's doing.
 	resumed   sample.Time // The same, after any pause.
 	away      sample.Span // The last time of over slack in which none was read.
+	lostUntil sample.Time // When the last message with a loss was read.
 	wrote     sample.Time // When a write was last handed to the farm.
 	filled    sample.Time // When it last wrote whole messages that no edge had kept in time.
 	placedAt  sample.Time // When this edge was last seen to be the owner or the standby.
@@ -92,7 +93,7 @@ type reader struct {
 	awaitsWhole    bool   // The last takeover was at a part, and has vouched for nothing.
 	takeovers      int    // Those that have begun, and whose writes have yet to end.
 	// These are as in a Status. Only run changes vouched and unread.
-	read, kept                           sample.Spans
+	read, kept, watched                  sample.Spans
 	unread                               Set
 	vouched, unsettled, through, secured sample.Time
 }
@@ -142,7 +143,7 @@ func (r *reader) status() Status {
 	s.Read, s.Kept, s.Unread, s.Through = slices.Clone(r.read), slices.Clone(r.kept), []byte(r.unread), r.through
 	s.Vouching = r.hasChanges && r.share != "" && (!r.whole || r.awaitsWhole || r.takeovers > 0)
 	s.Behind = s.Behind || s.Live && r.isAtGate.Load()
-	s.Secured, s.UnreadBefore = r.secured, r.earlier.unreadBefore(r.unread)
+	s.Watched, s.Secured, s.UnreadBefore = slices.Clone(r.watched), r.secured, r.earlier.unreadBefore(r.unread)
 	return s
 }
 
@@ -250,6 +251,7 @@ func (r *reader) take(ctx context.Context, m *held) {
 	}
 	r.mu.Lock()
 	defer r.mu.Unlock()
+	r.noteWatched(m)
 	r.read, r.through = r.with(r.read, m), m.completes()
 }
 

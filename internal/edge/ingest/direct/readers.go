@@ -151,7 +151,7 @@ func (all *Readers) forget(r *reader) {
 	}
 	if i := slices.Index(all.outdated[r.ID], r); i >= 0 {
 		s, before := r.status(), all.relieved[r.ID]
-		last := Status{Read: s.Read, Unread: s.Unread, Secured: s.Secured, Digest: s.Digest, UnreadBefore: s.UnreadBefore}
+		last := Status{Read: s.Read, Watched: s.Watched, Unread: s.Unread, Secured: s.Secured, Digest: s.Digest, UnreadBefore: s.UnreadBefore}
 		all.outdated[r.ID] = slices.Delete(all.outdated[r.ID], i, i+1)
 		all.relieved[r.ID] = append([]Status{last}, before[:min(len(before), mostEditions-1)]...)
 	}

@@ -253,7 +253,7 @@ func (v *rivals) willKeep(m *held) bool {
 // One that no longer answers counts if it had lived long enough for that.
 func (v *rivals) haveRead(sensor int32, span sample.Span) bool {
 	hadRead := func(s Status) bool {
-		return !Set(s.Unread).Has(int(sensor)) && (s.Read.Covers(sample.Span{From: span.From, To: span.To + 2*copyAfter}) || s.Kept.Covers(span))
+		return !Set(s.Unread).Has(int(sensor)) && (s.watched().Covers(sample.Span{From: span.From, To: span.To + 2*copyAfter}) || s.Kept.Covers(span))
 	}
 	read, _ := readBy(v.fresh, sensor)
 	return !span.Empty() && (read.Covers(span) || slices.ContainsFunc(v.older, hadRead))

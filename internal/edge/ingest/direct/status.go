@@ -27,6 +27,8 @@ type Status struct {
 	// Read has the latest spans in which it has missed nothing, and Kept those that it has on two disks. Neither speaks of the Set Unread.
 	Read, Kept sample.Spans `cbor:",omitempty"`
 	Unread     []byte       `cbor:",omitempty"`
+	// Watched has the latest in which it has missed no change, though perhaps polls of periodic sensors. Release 0.6.0 gives none.
+	Watched sample.Spans `cbor:",omitempty"`
 	// Through is the end of its last message's span.
 	Through sample.Time `cbor:",omitempty"`
 	// Secured is how far all that it has read is on two disks, whoever has written it.
@@ -41,11 +43,14 @@ type Status struct {
 	Gaps []records.Gap `cbor:",omitempty"`
 }
 
-// readBy returns the times in which some connections, between them, have missed nothing of a sensor. secured is the part that is on two disks.
+// watched returns the times in which it has missed no change.
+func (s *Status) watched() sample.Spans { return s.Read.Union(s.Watched) }
+
+// readBy returns the times in which some connections, between them, have missed no change of a sensor. secured is the part that is on two disks.
 func readBy(statuses []Status, sensor int32) (read, secured sample.Spans) {
 	for _, s := range statuses {
 		if !Set(s.Unread).Has(int(sensor)) {
-			own := s.Read.Union(s.Kept)
+			own := s.watched().Union(s.Kept)
 			read, secured = read.Union(own), secured.Union(own.Clip(sample.Span{To: s.Secured}))
 		}
 	}
