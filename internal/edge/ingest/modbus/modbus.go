@@ -251,8 +251,8 @@ func (p *poller) pollDue(ctx context.Context) error {
 			p.refuse(b, err)
 		case time.Since(p.answered) > answerPatience:
 			return unanswered(b, err)
-		default:
-			b.due = sample.Now() + shortestPace
+		default: // It stays due, so that no message vouches for this time.
+			chans.Sleep(ctx, time.Duration(shortestPace))
 		}
 	}
 	return nil
@@ -286,6 +286,9 @@ func (p *poller) noteAnswer(b *block) {
 				other.wake()
 			}
 		}
+	}
+	if p.message.Span.From == p.began && p.answered.IsZero() { // It has read nothing of the time until the device woke.
+		p.message.Span.From = max(p.began, p.link.asked-1)
 	}
 	p.prober.witness, p.answered, p.answeredIn = b, time.Now(), sample.Now()-p.link.asked
 }

@@ -1,0 +1,13 @@
+# hang-ups-vouch: a Modbus switch keeps its value for 3 s after its device has gone
+
+**Found by** an independent test of the readers, as a lead.
+
+**How it showed.** A controller took connections and dropped them at once. Its switches' gaps began 3 s after that, so records had old values with no mark, though the switches had changed.
+
+**Cause.** A poller that may only have been crowded out tries again for 3 s. It did so by putting the block's poll off, and a message's span reaches to the next poll that is due. So its empty messages said that every value still held.
+
+**The same elsewhere.** A connection's first span began when it was made, though a device may take 9 s to wake. Other edges took that time for read. With the fix of [lone-marks](lone-marks.md), that voided a true doubt of 4 s.
+
+**Fix.** The block stays due while it is tried again, and the first span begins with the first request that is answered.
+
+**Test.** `TestNoMessageVouchesForATimeInWhichTheDeviceGaveNothing`.
