@@ -8,6 +8,8 @@
 
 **The same elsewhere.** A connection's first span began when it was made, though a device may take 9 s to wake. Other edges took that time for read. With the fix of [lone-marks](lone-marks.md), that voided a true doubt of 4 s.
 
-**Fix.** The block stays due while it is tried again, and the first span begins with the first request that is answered.
+The finder's script then showed a third. A missed poll's loss is dated at the last poll, which may be a second old. A takeover in that second vouched for the value, and so ended the loss before the device had gone.
 
-**Test.** `TestNoMessageVouchesForATimeInWhichTheDeviceGaveNothing`.
+**Fix.** The block stays due while it is tried again, and the first span begins with the first request that is answered. A reader that has vouched since a sensor's last poll repeats its loss after that.
+
+**Tests.** `TestNoMessageVouchesForATimeInWhichTheDeviceGaveNothing` and `TestAMissedPollIsALossThoughItsReaderHasVouchedSinceTheLast`.

@@ -43,6 +43,21 @@ func (m *Message) hasLoss() bool {
 	return m.Lacks != "" && slices.ContainsFunc(m.Readings, func(r Reading) bool { return r.Lost })
 }
 
+// loseVouched repeats each loss in a message of polls, if the reader has vouched since that sensor's last poll. That would end the first.
+func (r *reader) loseVouched(m *held) {
+	if r.Protocol != catalog.Modbus || !m.hasLoss() {
+		return
+	}
+	again, next := r.vouched+sample.Millisecond, slices.Repeat([]sample.Time{sample.Forever}, len(r.Sensors))
+	for i := len(m.Readings) - 1; i >= 0; i-- {
+		one := m.Readings[i]
+		if one.Lost && one.Time < again && again+1 < next[one.Sensor] {
+			m.Readings = slices.Insert(m.Readings, i+1, Reading{Time: again, Sensor: one.Sensor, Lost: true})
+		}
+		next[one.Sensor] = one.Time
+	}
+}
+
 // noteWatched takes each message. A loss lasts until its message was read, which may be beyond that one's span. It needs the mutex held.
 func (r *reader) noteWatched(m *held) {
 	if m.hasLoss() {

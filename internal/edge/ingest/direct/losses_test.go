@@ -1,12 +1,17 @@
 package direct
 
 import (
+	"context"
+	"strings"
 	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
 
+	"github.com/windsnap/windsnap/internal/base/chans"
+	"github.com/windsnap/windsnap/internal/base/must"
 	"github.com/windsnap/windsnap/internal/catalog"
+	"github.com/windsnap/windsnap/internal/edge/ingest/ingesttest"
 	"github.com/windsnap/windsnap/internal/sample"
 	"github.com/windsnap/windsnap/internal/snapshot/records"
 )
@@ -37,6 +42,38 @@ func TestAValueOutlastsAPollThatOnlyTheStandbyMade(t *testing.T) {
 		time.Sleep(time.Minute)
 		if got := f.Read(1, door, sample.Span{From: missed - 5*sample.Second, To: missed + 5*sample.Second}); len(got.Holes) > 0 {
 			t.Errorf("the door is unknown for %+v", got.Holes)
+		}
+	})
+}
+
+// A door is polled each second, and a takeover comes between two polls. The second of those is missed.
+func TestAMissedPollIsALossThoughItsReaderHasVouchedSinceTheLast(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const pollsEvery, door = sample.Second, 1
+		sheet := "name,unit,hz,on change,register,register type\nload,,1,,input 0,uint16\ndoor,,1,yes,input 1,uint16"
+		cat := must.Get(catalog.Import(nil, strings.NewReader(sheet), strings.NewReader("farm,turbine,address\n1,1,modbus://one")))
+		f, began := &busyFarm{Log: ingesttest.NewLog(t, cat), t: t}, sample.Now()
+		owner, _ := f.newReaders("a", nil)
+		last := began + 3*pollsEvery // It vouches again once its connection is over 3 s old.
+		owner.Protocols[catalog.Modbus] = func(ctx context.Context, _ *Device, line Line) error {
+			deliver := func(from sample.Time, lacks Cause, readings ...Reading) {
+				line.Deliver(Message{Span: sample.Span{From: from, To: sample.Now()}, Pace: 2 * step, Confirms: true, Lacks: lacks, Readings: readings})
+			}
+			deliver(began, "", Reading{Sensor: door, Time: sample.Now()})
+			for from := sample.Now(); chans.Sleep(ctx, time.Duration(step)); from = sample.Now() {
+				if from < last+pollsEvery && sample.Now() >= last+pollsEvery {
+					time.Sleep(2 * time.Second)
+					deliver(from, PollMissed, Reading{Sensor: door, Time: last, Lost: true}, Reading{Sensor: door, Time: sample.Now(), Value: 1})
+				} else {
+					deliver(from, "")
+				}
+			}
+			return ctx.Err()
+		}
+		f.run(owner)
+		time.Sleep(20 * time.Second)
+		if got := f.Value(door, last+2*pollsEvery); got != "?" {
+			t.Errorf("while it is not polled, the door is %s", got)
 		}
 	})
 }

@@ -28,8 +28,8 @@ func (all *Readers) Orphaned(g sample.Group, of uint32, at sample.Time) (isRead,
 	var vouched sample.Time
 	for _, s := range statuses {
 		// Its spans go by another clock, so only their length counts.
-		if watched := s.watched(); s.Live && len(s.Unread) == 0 && len(watched) > 0 {
-			last := watched[len(watched)-1]
+		if s.Live && len(s.Unread) == 0 && len(s.Watched) > 0 {
+			last := s.Watched[len(s.Watched)-1]
 			isRead = isRead || last.To >= s.Through && last.Len() >= now-at+sample.Second
 		}
 		if s.Live {

@@ -211,6 +211,7 @@ func (r *reader) take(ctx context.Context, m *held) {
 	if m.refit(r.line.fitting.Load()); r.heard == 0 {
 		r.noteNoReader(m)
 	}
+	r.loseVouched(m)
 	v := r.awaitRivals(ctx, m)
 	r.noteUnread(m, &v)
 	r.noteMade(ctx, m)

@@ -112,7 +112,8 @@ func PollOver(ctx context.Context, dial func() (Client, error), sensors []direct
 	}
 	defer l.close()
 	p := &poller{link: l, prober: prober{dial: dial}, line: line, sensors: sensors, states: make([]state, len(sensors)), blocks: blocksOf(sensors)}
-	p.began, p.message.Span.From, p.answeredIn = sample.Now(), sample.Now(), slowAnswer
+	p.began, p.answeredIn = sample.Now(), slowAnswer
+	p.message.Span.From = p.began
 	l.waitsFor, l.pacing = p.waitsFor, pacingFor(p.blocks)
 	if err = p.run(ctx); ctx.Err() == nil {
 		p.deliverLast()
