@@ -30,9 +30,10 @@ With "No wrong answer", what is left concerns only tests, cost or reach. Open on
 | [seed-71310343](seed-71310343.md) | with no quorum, an edge with an old disk works alone | Open |
 | [seed-71321201](seed-71321201.md) | a switch is unsure as `farm_restarted`, though one edge kept running | Open |
 | [frozen-taker](frozen-taker.md) | a field gateway's alerts wait until it leaves a frozen edge | Open |
-| [seed-927437009](seed-927437009.md) | a record keeps a steady value's sample that a late change has taken back | Open |
-| [lone-pulse](lone-pulse.md) | a switch keeps a pulse that only a cut-off edge saw, if that edge then dies | Open |
 | [seed-78053001](seed-78053001.md) | the check took a new linked snapshot's cut for one that was left open | The check was wrong |
+| [hang-ups-vouch](hang-ups-vouch.md) | a Modbus switch keeps its value for 3 s after its device has gone | Mended |
+| [lone-pulse](lone-pulse.md) | a switch keeps a pulse that only a cut-off edge saw, if that edge then dies | Mended |
+| [seed-927437009](seed-927437009.md) | a record keeps a steady value's sample that a late change has taken back | Mended |
 | [seed-978437100](seed-978437100.md) | near a long backlog's end, a gap changes to `not_arrived` | Mended |
 | [seed-978053004](seed-978053004.md) | a silence across an import names input that it never lacked | Mended |
 | [seed-94053003](seed-94053003.md) | a complete record lacks a slow sensor's last sample for a second | Mended |
