@@ -1205,5 +1205,5 @@ With "No wrong answer", what is left concerns only tests, cost or reach. Open on
 | [keeper-6](keeper-6.md) | three slips of the pages lost what was typed | Mended |
 | [keeper-8](keeper-8.md) | an HQ that was put back from a disk image backed up over its later backups | Mended |
 | [keeper-9](keeper-9.md) | a signed case said that a rule watched through time whose changes a restore had lost | Mended |
-| [keeper-11](keeper-11.md) | after a disk image, `backup` replaced a folder's later backup | Mended |
+| [keeper-11](keeper-11.md) | after a disk image, `backup` replaced a folder's later backup | Mended in part |
 | [count-2](count-2.md) | on a starved farm, an alert's `latest` was from minutes after its end | Mended |

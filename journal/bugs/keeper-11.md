@@ -10,4 +10,6 @@
 
 **Fix.** Each start of a machine writes a random key, and then the index at which that was written. A backup that lacks such a key from before its own index is of another history. The check now reads the old backup's index as far as its records.
 
-**Test.** `TestABackupOfRecordsAloneIsNotReplacedAfterADiskImage`.
+**Left.** The key is written a few entries after the start, so a backup from within seconds of the image passes. The index that the disk had at the start would be exact for one machine, but would refuse a sound backup that was made while one of three was down.
+
+**Tests.** `TestABackupOfRecordsAloneIsNotReplacedAfterADiskImage`. `TestKnownABackupFromJustAfterADiskImageIsNotReplaced` is an expected failure.

@@ -10,4 +10,6 @@
 
 **Fix.** The archive counts each backup before it can be found in the bucket, and the backup has that count. A bucket with a higher one is refused, and health says to restore or name another folder. Until then HQ has no new backups.
 
-**Test.** `TestADiskImageDoesNotBackUpOverLaterBackups`.
+**That fix first made a bug,** which an independent test of it found. A machine that was paused in mid-backup wrote its old count on waking, and the bucket was then refused for good. The write now wants the count unchanged.
+
+**Tests.** `TestADiskImageDoesNotBackUpOverLaterBackups` and `TestABackupThatOthersHaveOvertakenLeavesTheCountAlone`.

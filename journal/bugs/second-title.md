@@ -6,6 +6,6 @@
 
 **Cause.** A line was taken for the start of another export only if the header followed it, or it had a word in a sensor's column.
 
-**Fix.** So is a line with no time that starts with the same word as one of the file's titles. If values follow, the file is refused, and the message names that line. A title that is only a `#` comment is still passed over, since one turbine's files differ there in their dates.
+**Fix.** So is any line with no time or values, in a file that has titles and no column of turbines. A first fix went by the title's first word, which missed other names, and refused a sound row that began with `WTG`. If values follow, the file is refused, and the message names that line. A title that is only a `#` comment is still passed over, since one turbine's files differ there in their dates.
 
 **Test.** `TestAnotherExportsTitleRefusesTheFileThoughItsHeaderIsGone`. It fails without the fix.

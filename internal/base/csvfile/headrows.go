@@ -18,8 +18,8 @@ func (r *Reader) HeadRows() (rows []HeadRow) {
 		copy(cells, of.cells)
 		rows = append(rows, HeadRow{Line: of.line, Cells: cells, IsUnits: of.line == l.units.line, IsTitle: isTitle})
 	}
-	for _, above := range l.above() {
-		add(above, true)
+	for i := len(l.titles) - 1; i >= 0 && len(l.titles[i].cells) == len(r.Columns); i-- {
+		add(l.titles[i], true)
 	}
 	for _, below := range l.below {
 		add(below, false)

@@ -39,6 +39,7 @@ type layout struct {
 	lastHeadLine  int
 	data          []row // The first rows, as evidence for decimal marks and dates.
 	usualWidth    int   // Their median number of cells.
+	endsEmpty     bool  // Most of them have nothing in the last column.
 }
 
 const (
@@ -97,6 +98,8 @@ func findLayout(start []byte, isHeader func([]string) bool) (layout, error) {
 	best, _ = layoutOf(rowsOf(start, best.separator, evidenceSize), best.separator, isHeader)
 	if byWidth := slices.SortedFunc(slices.Values(best.data), func(a, b row) int { return len(a.cells) - len(b.cells) }); len(byWidth) > 0 {
 		best.usualWidth = len(byWidth[len(byWidth)/2].cells)
+		isFilled := func(r row) bool { return cellAt(r.cells, len(best.header.cells)-1) != "" }
+		best.endsEmpty = 2*len(slices.DeleteFunc(byWidth, isFilled)) > len(best.data)
 	}
 	return best, nil
 }
@@ -105,8 +108,6 @@ var (
 	unitPattern = regexp.MustCompile(`^([(\[].*[)\]]|[kMGmµu]?(W|Wh|V|A|Hz|N|N[-·]?m|Pa|bar|[vV][aA][rR]?|m|g|s)|°.?|[CFK%$€£-]|\pL{1,4}/\pL{1,3}\^?[23²³]?|` +
 		`(?i:deg(rees?)? ?[cf]?|celsius|fahrenheit|kelvin|(milli|kilo|mega)?(volts?|amps?|amperes?|watts?|met(er|re)s?)(/s(ec(ond)?)?)?|percent|unitless|` +
 		`rad|rpm|sec|seconds|min|max|std|tot|wvc|utc|units?|ts|rn|smp|avg|text|count|yyyy.*|hh:.*))$`)
-	figureWord    = regexp.MustCompile(`(?i)^(min|max|std|tot|wvc|smp|avg)$`)
-	splitNumber   = regexp.MustCompile(`(^|,)-?[1-9]\d{0,2},\d{3}[.,]`)
 	unitInHeading = regexp.MustCompile(`^(.*\S)\s*(?:[(（]([^()（）]*)[)）]|\[([^\[\]]*)\])$`)
 )
 
@@ -132,27 +133,13 @@ func layoutOf(rows []row, separator rune, isHeader func([]string) bool) (layout,
 	l.titles, l.header, l.lastHeadLine, l.data = rows[:header], rows[header], rows[data-1].line, rows[data:]
 	if data > header+1 {
 		l.units, l.below = rows[header+1], rows[header+1:data]
-	} else if above := l.above(); slices.ContainsFunc(above, hasOnlyUnits) {
-		l.units = above[slices.IndexFunc(above, hasOnlyUnits)]
 	}
 	return l, true
 }
 
-// above returns the rows that are as wide as the header and lie straight above it, from there upwards.
-func (l *layout) above() (rows []row) {
-	for i := len(l.titles) - 1; i >= 0 && len(l.titles[i].cells) == len(l.header.cells); i-- {
-		rows = append(rows, l.titles[i])
-	}
-	return rows
-}
-
-func hasOnlyUnits(r row) bool {
-	return r.count(unitPattern.MatchString) == r.count(filled) && r.count(figureWord.MatchString) == 0
-}
-
-// mayBeSplit reports whether a row is longer than most of the first, and has what may be a number with a comma for its thousands.
+// mayBeSplit reports whether a row that is longer than most has filled a last column which most leave empty, as a comma in a number does.
 func (l *layout) mayBeSplit(cells []string) bool {
-	return l.separator == ',' && len(cells) > l.usualWidth && splitNumber.MatchString(strings.Join(cells, ","))
+	return l.endsEmpty && len(cells) > l.usualWidth && filled(cells[len(l.header.cells)-1])
 }
 
 // findRecordingHeader finds the first row of values, and above it the last row
@@ -252,12 +239,8 @@ func (l *layout) isPageFurniture(cells []string) bool {
 	return slices.ContainsFunc(l.titles, func(r row) bool { return r.is(cells) })
 }
 
-var letters = regexp.MustCompile(`\pL+`)
-
-func firstWord(cells []string) string { return letters.FindString(strings.Join(cells, " ")) }
-
 // decimalMarks judges each column by its own numbers, or else by the whole file's.
-func (l *layout) decimalMarks(chosen string) []byte {
+func (l *layout) decimalMarks(o Options) []byte {
 	const point, comma = 1, 2
 	seen, all := make([]int, len(l.header.cells)), 0
 	for _, r := range l.data {
@@ -281,13 +264,13 @@ func (l *layout) decimalMarks(chosen string) []byte {
 	marks := make([]byte, len(seen))
 	for i := range marks {
 		switch {
-		case chosen != "":
-			marks[i] = map[string]byte{"point": '.', "comma": ','}[chosen]
+		case o.Decimal != "":
+			marks[i] = map[string]byte{"point": '.', "comma": ','}[o.Decimal]
 		case seen[i] == point, seen[i] == 0 && all == point:
 			marks[i] = '.'
 		case seen[i] == comma, seen[i] == 0 && all == comma:
 			marks[i] = ','
-		case all == 0 && (l.separator == ',' || l.separator == ' '):
+		case all == 0 && (l.separator == ',' || l.separator == ' ' || l.separator != ';' && o.IsHeader != nil): // A sheet is typed, with no marks for thousands.
 			marks[i] = pointOnly
 		}
 	}

@@ -118,7 +118,7 @@ func Open(in io.Reader, o Options) (*Reader, error) {
 	if r.layout, err = findLayout(start, o.IsHeader); err != nil {
 		return nil, err
 	}
-	r.Columns, r.marks = r.layout.columns(), r.layout.decimalMarks(o.Decimal)
+	r.Columns, r.marks = r.layout.columns(), r.layout.decimalMarks(o)
 	r.cuts = newCuts(r.layout.data, len(r.Columns))
 	r.csv = newCSV(r.guard, r.layout.separator)
 	r.csv.ReuseRecord = true
@@ -196,11 +196,8 @@ func (r *Reader) swallowsRows(hasTooMany bool) bool {
 // FollowsHead reports whether the header came again just before the current row.
 func (r *Reader) FollowsHead() bool { return r.followsHead }
 
-// ResemblesTitle reports whether the current row starts with the same word as one above the header.
-func (r *Reader) ResemblesTitle() bool {
-	word := firstWord(r.cells)
-	return word != "" && slices.ContainsFunc(r.layout.titles, func(title row) bool { return firstWord(title.cells) == word })
-}
+// HasTitles reports whether any row lies above the header.
+func (r *Reader) HasTitles() bool { return len(r.layout.titles) > 0 }
 
 // Err is what ended the rows, or nil at the end of the file.
 func (r *Reader) Err() error { return r.err }

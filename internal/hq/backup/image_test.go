@@ -43,3 +43,19 @@ func TestADiskImageDoesNotBackUpOverLaterBackups(t *testing.T) {
 		r.restores(time.Time{}, "third")
 	})
 }
+
+func TestABackupThatOthersHaveOvertakenLeavesTheCountAlone(t *testing.T) {
+	inMemory(t, 1, func(r *rig, _ *memory) {
+		a := r.machines[0].Archive
+		r.save("first")
+		paused := must.Get(siteOf(a))
+		r.save("second")
+		r.save("third")
+		if paused.countBackup(r.Context(), a) == nil {
+			r.Error("it is counted")
+		}
+		if err := r.trySave(); err != nil {
+			r.Errorf("the next backup says %v", err)
+		}
+	})
+}

@@ -20,6 +20,7 @@ type site struct {
 	HasPast     bool
 	Count       int `cbor:",omitempty"` // Of the backups that it has begun to store. A disk image lacks the later ones.
 	hasBackedUp bool
+	counted     archive.Condition // That Count is still the archive's.
 }
 
 func siteOf(a *archive.Archive) (s site, err error) {
@@ -36,7 +37,7 @@ func siteOf(a *archive.Archive) (s site, err error) {
 	last, lastErr := Last(a)
 	s.hasBackedUp = last != 0
 	count, countErr := index.Get[int](a, countKey)
-	if count.Value != nil {
+	if s.counted = count.Unchanged(); count.Value != nil {
 		s.Count = *count.Value
 	}
 	return s, errors.Join(err, lastErr, farmsErr, lineageErr, countErr)
@@ -45,10 +46,10 @@ func siteOf(a *archive.Archive) (s site, err error) {
 // countKey is apart from progress, which release 0.6.0 would write without it.
 var countKey = index.Backups.Named("count")
 
-// countBackup must come before that backup can be found in the bucket.
+// countBackup must come before that backup can be found in the bucket. It fails if another machine has counted one meanwhile.
 func (s *site) countBackup(ctx context.Context, a *archive.Archive) error {
 	s.Count++
-	b := archive.Batch{Vital: true}
+	b := archive.Batch{If: []archive.Condition{s.counted}, Vital: true}
 	index.Set(&b, countKey, s.Count)
 	_, err := a.Write(ctx, &b)
 	return err

@@ -108,12 +108,14 @@ func TestSoundLinesOfOtherShapesAreAllStored(t *testing.T) {
 }
 
 func TestAnotherExportsTitleRefusesTheFileThoughItsHeaderIsGone(t *testing.T) {
-	for first, second := range map[string]string{"Turbine: WTG01": "Turbine: WTG02", "WTG01": "WTG02", "Zone,UTC": "Zone,1"} {
-		text := "Wind farm report\n" + first + "\n" + goodLines(200) + "Wind farm report\n" + second + "\n"
-		if _, rows, err := imported(t, Import{}, text); err != nil || len(rows) != 400 {
+	job := Import{Options: Options{Turbine: "1"}}
+	lines := strings.Replace(strings.ReplaceAll(goodLines(200), ":00,1,", ":00,"), "turbine,", "", 1)
+	for first, second := range map[string]string{"Turbine: WTG01": "Turbine: WTG02", "WTG01": "WTG02", "Nordfeld 1": "Südfeld 2"} {
+		text := "Wind farm report\n" + first + "\n" + lines + "Wind farm report\n" + second + "\n"
+		if _, rows, err := imported(t, job, text); err != nil || len(rows) != 400 {
 			t.Errorf("with %q as a footer, %d values are stored: %v", second, len(rows), err)
 		}
-		_, rows, err := imported(t, Import{}, text+"2024-03-06 00:00:00,1,5,7\n")
+		_, rows, err := imported(t, job, text+"2024-03-06 00:00:00,5,7\n")
 		if err == nil || len(rows) > 0 || !strings.Contains(err.Error(), "line 205") || !strings.Contains(err.Error(), "file of its own") {
 			t.Errorf("after %q, %d values are stored, and it says %v", second, len(rows), err)
 		}

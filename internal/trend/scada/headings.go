@@ -36,6 +36,7 @@ var (
 	ofTurbines = regexp.MustCompile(`(?i)^((wind[ _]?)?turbine|wtg)` + idWords)
 	ofAssets   = regexp.MustCompile(`(?i)^(station|asset)` + idWords) // Beside a column of turbines, it is of sites.
 	ofUnits    = regexp.MustCompile(`(?i)^((eng(ineering)?[ _.]*)?units?([ _]of[ _]measure(ment)?)?|uom)$`)
+	unitAfter  = regexp.MustCompile(`(?i)(units?|uom)(\.\d+)?$`)
 	ofExports  = regexp.MustCompile(`^(count|imported)$`)
 	inBrackets = regexp.MustCompile(`\s*[(\[]([^()\[\]]*[^()\[\]\d][^()\[\]]*)[)\]]`)
 )
@@ -170,6 +171,14 @@ func (f *File) findQualities() map[int]bool {
 	return heeded
 }
 
+func bare(unit string) string { return strings.Trim(unit, "()[] -") }
+
+// isOtherUnit reports whether a word, which need not be a unit at all, is another of a kind's quantity.
+func isOtherUnit(word string, kind *catalog.Kind) bool {
+	_, _, converts := lang.Conversion(word, kind.Unit)
+	return word != "" && converts && !lang.SameUnit(word, kind.Unit)
+}
+
 // readUnits reports whether a column gives a sensor's unit. In a wide file, it follows one of that sensor's.
 func (f *File) readUnits(column int) bool {
 	c := f.table.Columns[column]
@@ -181,9 +190,9 @@ func (f *File) readUnits(column int) bool {
 	}
 	name := c.Name
 	if f.sensor == absent {
-		name = strings.TrimLeft(strings.TrimPrefix(name, f.table.Columns[column-1].Name), " _.-")
+		name = unitAfter.FindString(name)
 	}
-	if !ofUnits.MatchString(name) || f.rename(c.Heading) == "" {
+	if !ofUnits.MatchString(strings.TrimRight(name, ".0123456789")) || f.sensor != absent && len(f.sensors[at].units) > 0 || f.rename(c.Heading) == "" {
 		return false
 	}
 	f.sensors[at].units = append(f.sensors[at].units, column)
@@ -201,6 +210,11 @@ func (f *File) readHeading(column int) (bool, error) {
 		var kinds []*catalog.Kind
 		name, stat, kinds = f.sensorIn(&c)
 		for _, kind := range kinds {
+			for _, r := range f.table.HeadRows() {
+				if unit := bare(r.Cells[column]); r.IsTitle && c.Unit == "" && isOtherUnit(unit, kind) {
+					c.Unit = unit
+				}
+			}
 			if c.Unit != "" && !lang.SameUnit(c.Unit, kind.Unit) {
 				return false, fmt.Errorf("the column %q is in %q, and the catalogue has %s in %q: write that if it is another spelling, or else convert it, or leave it out with --column", c.Heading, c.Unit, name, kind.Unit)
 			}

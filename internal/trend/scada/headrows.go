@@ -5,7 +5,6 @@ import (
 	"fmt"
 	"regexp"
 	"slices"
-	"strings"
 
 	"github.com/windsnap/windsnap/api"
 	"github.com/windsnap/windsnap/internal/base/csvfile"
@@ -35,7 +34,7 @@ func (f *File) readHeadRows() {
 		case needsUnits:
 			needsUnits = false
 			for j, unit := range r.Cells {
-				columns[j].Unit = cmp.Or(columns[j].Unit, strings.Trim(unit, "()[] -"))
+				columns[j].Unit = cmp.Or(columns[j].Unit, bare(unit))
 			}
 		default:
 			f.unread = append(f.unread, r)

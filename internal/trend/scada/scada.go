@@ -101,7 +101,7 @@ func (f *File) Each(visit func(api.TrendRow, trend.Value) error) error {
 		} else if err == nil {
 			err = f.line(periods, visit)
 		}
-		if f.lacksTime && isOdd(err) && (slices.ContainsFunc(f.sensors, f.hasWord) || f.table.ResemblesTitle()) {
+		if f.lacksTime && isOdd(err) && (slices.ContainsFunc(f.sensors, f.hasWord) || f.mayNameATurbine()) {
 			head = cmp.Or(head, err)
 		}
 		if err := f.Odd.endLine(err); err != nil {
@@ -138,6 +138,11 @@ func (f *File) line(periods times, visit func(api.TrendRow, trend.Value) error) 
 // anotherHead refuses a file for a line that may begin other columns, units or another zone.
 func anotherHead(fault error) error {
 	return fmt.Errorf("%s. If another export begins there, import it as a file of its own", fault.Error())
+}
+
+// mayNameATurbine reports whether the current line may be another title, in a file that has nothing else to tell turbines apart.
+func (f *File) mayNameATurbine() bool {
+	return f.turbine == absent && f.table.HasTitles() && !f.mayHaveValues()
 }
 
 // mayHaveValues reports whether the current line has a time, or a number where a sensor's would be.
@@ -294,7 +299,9 @@ func (f *File) checkUnits(s *sensor, name string, kind *catalog.Kind) (err error
 		}
 	}
 	for _, column := range s.units {
-		check(column, f.table.Text(column))
+		if unit := bare(f.table.Text(column)); f.sensor != absent || isOtherUnit(unit, kind) {
+			check(column, unit)
+		}
 	}
 	return err
 }

@@ -11,6 +11,8 @@ func TestAUnitCountsWhereverAFileGivesIt(t *testing.T) {
 		",,UNIT,m/s\ntime,turbine,power,wind speed\n" + at + "5,7\n",
 		"Report\n,,UNIT,m/s\n,,Avg,Avg\ntime,turbine,power,wind speed\n" + at + "5,7\n",
 		",,Avg,Avg\n,,[UNIT],[m/s]\ntime,turbine,power,wind speed\n" + at + "5,7\n",
+		"Unit:,,UNIT,1/min\ntime,turbine,power,wind speed\n,,Avg,Avg\n" + at + "5,7\n",
+		"time,turbine,wind speed,unit,power,unit.1\n" + at + "7,-,5,[UNIT]\n",
 		"time,turbine,power,unit,wind speed,unit\n" + at + "5,UNIT,7,m/s\n",
 		"time,turbine,wind speed,wind speed unit,power,power unit\n" + at + "7,m/s,5,UNIT\n",
 	} {
@@ -30,10 +32,23 @@ func TestAThousandsMarkIsNotTakenForAnythingElse(t *testing.T) {
 			t.Errorf("parted by %q, %d values are stored: %v", separator, len(rows), err)
 		}
 	}
-	for line, want := range map[string]int{"1,1,500,": 400, "1,50,7,": 402} {
-		text := strings.Replace(goodLines(200), "\n", "\n2024-03-06 00:00:00,"+line+"\n", 1)
-		if _, rows, err := imported(t, Import{}, text); err != nil || len(rows) != want {
+	noted := strings.Replace(strings.ReplaceAll(goodLines(200), "\n", ",\n"), "speed,", "speed,note", 1)
+	for line, want := range map[string]int{"1,1,500,7,": 400, "1,500,7,seen": 402, "1,500,7,,": 402} {
+		if _, rows, err := imported(t, Import{}, noted+"2024-03-06 00:00:00,"+line+"\n"); err != nil || len(rows) != want {
 			t.Errorf("with %q, %d values are stored, want %d: %v", line, len(rows), want, err)
+		}
+	}
+}
+
+func TestWhatOnlyLooksLikeAUnitOrASplitNumberRefusesNothing(t *testing.T) {
+	const line = "2024-03-06 00:00:00,1,900.0,7"
+	for _, text := range []string{
+		"(provisional data),,,\n" + goodLines(200) + line, ",,[Grid],Count\n" + goodLines(200) + line, goodLines(200) + line + ",",
+		"WTG report\n" + goodLines(200) + ",WTG01,5,7\n" + line,
+		strings.Replace(strings.ReplaceAll(goodLines(200), "\n", ",WTG01\n"), "WTG01", "Unit", 1) + line,
+	} {
+		if _, rows, err := imported(t, Import{}, text+"\n"); err != nil || len(rows) != 402 {
+			t.Errorf("%d values are stored of %.60q: %v", len(rows), text, err)
 		}
 	}
 }
