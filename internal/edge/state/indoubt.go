@@ -37,9 +37,23 @@ func doubtsOf(doubts []Doubt, turbine int) []Doubt {
 }
 
 func meetsAny(doubts []Doubt, parts []plan.Part) bool {
-	return len(doubts) > 0 && slices.ContainsFunc(parts, func(part plan.Part) bool {
-		return doubtedTimes(doubts, part.Turbines, sample.KindsOf(part.Kinds...)).Meets(part.Span)
-	})
+	return meetsAnyIn(doubts, parts, func(d *Doubt) sample.Kinds { return d.Kinds })
+}
+
+// meetsAnyIn goes by some of each doubt's kinds, and looks only at those of the parts' own turbines.
+func meetsAnyIn(doubts []Doubt, parts []plan.Part, kindsOf func(*Doubt) sample.Kinds) bool {
+	for i := 0; i < len(parts) && len(doubts) > 0; i++ {
+		part := &parts[i]
+		for _, turbine := range part.Turbines {
+			own := doubtsOf(doubts, turbine)
+			for j := range own {
+				if kinds := kindsOf(&own[j]); kinds != "" && !part.Span.Clip(own[j].Span).Empty() && slices.ContainsFunc(part.Kinds, kinds.Has) {
+					return true
+				}
+			}
+		}
+	}
+	return false
 }
 
 // doubtedTimes returns those at which any of some groups is in doubt.
@@ -59,10 +73,7 @@ func (a *applier) isInDoubt(alert *Alert, parts []plan.Part) bool {
 	if alert.ByHand == nil || alert.InDoubt {
 		return meetsAny(a.Doubts, parts)
 	}
-	return slices.ContainsFunc(a.Doubts, func(d Doubt) bool {
-		d.Kinds = d.Leapt
-		return slices.ContainsFunc(parts, d.meets)
-	})
+	return meetsAnyIn(a.Doubts, parts, func(d *Doubt) sample.Kinds { return d.Leapt })
 }
 
 // Doubted returns the doubts that meet another farm's request, as parts of it.
