@@ -23,9 +23,30 @@ func reachOf(shape series.Shape) sample.Time { return max(lately, missedSamples*
 
 // Sensors counts the sensors whose source stages are on this edge, and those of them that are sending.
 // A report-on-change sensor counts while its value holds, unless periodic sensors show that all has fallen silent.
-func (s *Stages) Sensors() (seen, due int) {
-	s.counting <- struct{}{} // Those who ask meanwhile find the counts fresh.
-	defer func() { <-s.counting }()
+func (s *Stages) Sensors() (seen, due int) { return s.counted.get(s.countSensors) }
+
+// lastCount is that of Sensors. On an edge that is behind, a count reads the log for seconds, while every edge goes on asking.
+// So a slow one stands for those who have waited for it, and for a while longer.
+type lastCount struct {
+	counting    chan struct{} // Full while somebody uses the rest.
+	seen, due   int
+	standsUntil time.Time
+}
+
+func (c *lastCount) get(count func() (seen, due int)) (seen, due int) {
+	const slow = 100 * time.Millisecond
+	asked := time.Now()
+	c.counting <- struct{}{}
+	defer func() { <-c.counting }()
+	if began := time.Now(); !asked.Before(c.standsUntil) {
+		if c.seen, c.due = count(); time.Since(began) > slow {
+			c.standsUntil = time.Now().Add(min(4*time.Since(began), time.Duration(lately)))
+		}
+	}
+	return c.seen, c.due
+}
+
+func (s *Stages) countSensors() (seen, due int) {
 	now, hasPeriodic := time.Now(), false
 	shapes, overdue := map[alike][]series.Shape{}, map[sample.Group][]int{}
 	var uncounted []*channel

@@ -82,7 +82,7 @@ type Stages struct {
 
 	standIn *mesh.Method[standInRequest, []pullReply]
 
-	counting chan struct{} // Full while Sensors runs.
+	counted lastCount
 
 	table atomic.Pointer[route.Table]
 	lanes atomic.Pointer[[]*lane] // By turbine.
@@ -105,7 +105,7 @@ func New(opts Options) *Stages {
 	signal := func() chan struct{} { return make(chan struct{}, 1) }
 	s := &Stages{
 		host:     &host{Options: opts, recorder: recorder.New(opts.Self), feedsDue: signal(), pastDue: signal(), reportDue: signal(), lookDue: signal()},
-		reported: make(chan struct{}), listed: signal(), counting: signal(),
+		reported: make(chan struct{}), listed: signal(), counted: lastCount{counting: signal()},
 		owing: signal(), received: chans.NewInbox[[]byte](MostWaiting), roused: chans.NewInbox[sample.Group](MostWaiting),
 	}
 	s.lanes.Store(new([]*lane))
