@@ -203,7 +203,7 @@ func (l *edgeLink) search(ctx context.Context, candidates []string, choosy bool)
 
 // survey returns the median of every edge's clock, so that one wrong edge misleads
 // nobody. Of two middle readings it takes the one nearer to what was believed. A few edges that are out
-// of touch with their farm change no belief.
+// of touch with their farm change none that an edge has given.
 func (l *edgeLink) survey(ctx context.Context, first clockReading) sample.Time {
 	ctx, cancel := context.WithTimeout(ctx, time.Second)
 	defer cancel()
@@ -225,7 +225,7 @@ func (l *edgeLink) survey(ctx context.Context, first clockReading) sample.Time {
 		all = append(all, <-readings)
 	}
 	believed := sample.Time(l.clock.ahead.Load())
-	if believed != 0 && len(all) <= max(1, len(l.order)/2) && !isAnyHealthy.Load() {
+	if l.knowsFarmTime && len(all) <= max(1, len(l.order)/2) && !isAnyHealthy.Load() {
 		return believed
 	} else if len(all) == 0 {
 		return first.ahead

@@ -40,11 +40,13 @@ const (
 // edgeLink keeps one session going with some edge.
 type edgeLink struct {
 	PublishOptions
-	order   []string // By preference.
-	clock   farmClock
-	queue   batchQueue
-	sensors atomic.Pointer[knownSensors]
-	edge    atomic.Pointer[string]
+	order []string // By preference.
+	clock farmClock
+	// knowsFarmTime is set by the first connection. Until then, clock has only the source's own time.
+	knowsFarmTime bool
+	queue         batchQueue
+	sensors       atomic.Pointer[knownSensors]
+	edge          atomic.Pointer[string]
 
 	// surprise is the last reading that was put to all edges, and surveyed when that was.
 	surprise              atomic.Int64
@@ -69,6 +71,7 @@ func (l *edgeLink) first(ctx context.Context) (*edgeConn, error) {
 		if e != nil {
 			l.learn(&e.welcome)
 			l.setClock(ctx, e.clock)
+			l.knowsFarmTime = true
 			return e, nil
 		}
 		if refusal, ok := errors.AsType[*batchproto.Error](err); ok && refusal.Code != batchproto.CodeNotReady {
@@ -118,7 +121,7 @@ func (l *edgeLink) setClock(ctx context.Context, r clockReading) {
 		}
 		pause = min(2*l.surveyPause, surveyEvery)
 	}
-	if ahead := l.survey(ctx, r); ctx.Err() == nil || l.clock.ahead.Load() == 0 {
+	if ahead := l.survey(ctx, r); ctx.Err() == nil || !l.knowsFarmTime {
 		l.clock.ahead.Store(int64(ahead))
 		l.surprise.Store(int64(r.ahead))
 		l.surveyed, l.surveyPause = now, pause

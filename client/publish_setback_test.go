@@ -190,3 +190,24 @@ func TestARightClockDoesNotFollowEdgesThatAreSetBackWrongly(t *testing.T) {
 		})
 	}
 }
+
+// So it is after a blackout, if the source has lost its time and one edge has started before the others.
+func TestASourceThatStartsBesideALoneEdgeGoesByItsClock(t *testing.T) {
+	for _, wrong := range []time.Duration{time.Hour, -12 * time.Second} {
+		synctest.Test(t, func(t *testing.T) {
+			f := &clockedFarm{T: t}
+			f.isAlone.Store(true)
+			clock := func() time.Time { return time.Now().Add(wrong) }
+			p, err := Publish(t.Context(), PublishOptions{Edges: []string{"a", "b", "c"}, Dial: f.dial, Turbine: 1, Clock: clock, Log: slog.New(slog.DiscardHandler)})
+			must(t, err)
+			must(t, p.Flush(clock()))
+			if offset := p.Status().Offset; offset != -wrong {
+				t.Errorf("with a clock that is %v ahead, the offset is %v", wrong, offset)
+			}
+			ctx, cancel := context.WithTimeout(t.Context(), time.Second)
+			defer cancel()
+			_ = p.Close(ctx) // That edge acknowledges nothing.
+			time.Sleep(time.Second)
+		})
+	}
+}
