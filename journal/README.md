@@ -145,6 +145,7 @@ Release 0.1.0 kept samples in memory, and never judged a span twice. These say w
 | [stages-and-overload](stages-and-overload.md) | Does a farm come back from a blackout in stages, or from four minutes short of cores? |
 | [speed-of-0.7.0](speed-of-0.7.0.md) | Where does the time go on a farm's bad days, and what did each round of changes gain? |
 | [backlog-first](backlog-first.md) | Why did live samples cost more while tasks were behind, and what goes first after a blackout? |
+| [gathering](gathering.md) | How often is a blackout's past read, and when may a review wait for the rest of its backlog? |
 | [backlogs-beside-live](backlogs-beside-live.md) | What does an open backlog cost, and why is a blackout in stages judged so slowly? |
 | [one-crossing](one-crossing.md) | How does a picture with late samples come to need one crossing of the link, and what still idles that? |
 | [work-that-grows](work-that-grows.md) | What work does an edge do for being late, and what bounds it? |

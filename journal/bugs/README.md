@@ -8,7 +8,7 @@ With "No wrong answer", what is left concerns only tests, cost or reach. Open on
 |---|---|---|
 | [seed-73053007](seed-73053007.md) | a record's revision waits a minute after an admin's offset | Open |
 | [seed-243707](seed-243707.md) | an alert comes 0.6 s late, with one disk full and another put back | Open |
-| [twin-dated](twin-dated.md) | a twin's backlog is dated in full, though no clock is wrong | Open |
+| [twin-dated](twin-dated.md) | a twin's backlog is dated in full, though no clock is wrong | Mended in part |
 | [slow-hq-failover](slow-hq-failover.md) | pictures took 8 s when one of headquarters' machines failed | Open |
 | [sign-late](sign-late.md) | a late sign of life dates a silence up to 1 s late | Mended in part |
 | [sec-1](sec-1.md) | a credential that is used at a farm works at headquarters | Open |
@@ -41,6 +41,7 @@ With "No wrong answer", what is left concerns only tests, cost or reach. Open on
 | [seed-24437014](seed-24437014.md) | a switch's span stays `edges_away` though every edge is back | Mended |
 | [seed-91001610](seed-91001610.md) | alerts resume just late after a blackout in which two edges have failed | Mended |
 | [twin-signs](twin-signs.md) | a twin's lagging stream hides a switch's silence | Mended |
+| [owed-late](owed-late.md) | after a backlog, each alert of a flood goes through all the cuts' late wants | Mended |
 | [summit-1](summit-1.md) | past the limit of remembered alerts, a true alert is withdrawn | Mended |
 | [held-silence](held-silence.md) | silences ring for gateways that the farm holds back | Mended in part |
 | [backlog-bytes](backlog-bytes.md) | samples cross the link again | Mended in part |

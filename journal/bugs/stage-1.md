@@ -24,4 +24,7 @@ At full size on 18 cores, gateways had never caught up. With those mended they d
 
 **Live samples cost more while tasks were behind,** and the ledger went through all alerts for each report. [backlog-first](../backlog-first.md) has those fixes, their tests and their counts.
 
-**Left.** Each new owner of a task reads the outage again, and each edge that returns makes new owners. A review reads its rule's whole warm-up, however short the late span. [What stands in the way](../backlog-first.md#what-stands-in-the-way) has the counts.
+**A backlog was reviewed a second at a time** on an edge with time to spare, and rules across turbines came last. [gathering](../gathering.md) has those fixes. They cut the expected failure's count from 148 to 55, but not what `stages` reads in all.
+
+**Left.** Each new owner of a task reads the outage again, and each edge that returns makes new owners. A review reads its rule's whole warm-up, however short the late span. [What stands in the way](../gathering.md#what-stands-in-the-way) has the rest.
+So presence's special case for edges that are all full stays.
