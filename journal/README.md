@@ -150,6 +150,7 @@ Release 0.1.0 kept samples in memory, and never judged a span twice. These say w
 | [one-crossing](one-crossing.md) | How does a picture with late samples come to need one crossing of the link, and what still idles that? |
 | [work-that-grows](work-that-grows.md) | What work does an edge do for being late, and what bounds it? |
 | [changed-checks-of-0.7.0](changed-checks-of-0.7.0.md) | Is each check that 0.7.0 changes as strict as before? |
+| [promises-of-0.7.0](promises-of-0.7.0.md) | Which promises that 0.6.0 weakened are restored, and where does the manual still contradict itself? |
 | [checks-of-0.7.0](checks-of-0.7.0.md) | What did the checks show after those fixes, what do they cost, and what is left? |
 | [bugs](bugs/README.md) | Who found each bug, what caused it, and how was it mended? |
 | [falling-behind](falling-behind.md) | Why did a farm wired as real ones are never catch up? |
