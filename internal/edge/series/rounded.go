@@ -11,7 +11,7 @@ import (
 // But the declared rate says how many samples a second has. So each leg's samples of one second are counted:
 //
 //   - If they are just so many, a message that begins as the last one ended is new.
-//   - If there are as many without all that look like copies, those are copies.
+//   - If there are as many without all that look like copies, those are copies. If they are several in a row, one fewer will do.
 //   - A leg that has them all gives their order: the first, unless only a later one shows where the second begins.
 //   - A leg with a new name may be another's sequel, and is not counted, unless it says again what another has said.
 //   - Otherwise the count proves nothing. A resend is then a message that repeats the latest samples, or begins the second again.
@@ -273,7 +273,7 @@ func countLeg(start, sent []logged, full int) []verdict {
 		return verdicts
 	}
 	own, passed := start, map[uint64]int{} // How many of its own each edge has got past.
-	steady, hasResend := 0, false
+	steady, hasResend, hasLoneCopy := 0, false, false
 	for i := 0; i < len(sent); {
 		taker, fresh := sent[i].entry.Taker, 0
 		copies := lengthOf(sent[i:], func(l *logged) bool { return l.cameWith(&sent[i]) })
@@ -300,7 +300,10 @@ func countLeg(start, sent []logged, full int) []verdict {
 			passed[taker] = len(own)
 		}
 		copy(verdicts[i:], slices.Repeat([]verdict{isCopy}, copies))
-		i += copies + fresh
+		i, hasLoneCopy = i+copies+fresh, hasLoneCopy || copies == 1
+	}
+	if len(start)+len(sent) > full+1 && !hasLoneCopy { // Jitter explains one too few, and not so many too many.
+		full--
 	}
 	if len(own) < full || hasResend && len(own)-steady < full { // A gateway that resends may have resent those too.
 		return nil

@@ -44,6 +44,8 @@ func TestTheRateTellsCopiesFromReturnsInARoundedTime(t *testing.T) {
 		"and only one leg shows that at once":      {"E:<a E:bcdefghij X:abcdefghij E:<a E:klmnopqrs X:akl X:mnopqrs", "abcdefghijaklmnopqrs"},
 		"and its start is in a longer message":     {"E:<abcdefghij E:<abklmnopqr", "abcdefghijabklmnopqr"},
 		"a resend comes before a second run":       {"E:<a E:bcdefghij E:<a E:<klmnopqrst", "abcdefghijklmnopqrst"},
+		"several in a second with one too few":     {"E:abcde E:f E:g E:h E:i E:fg E:hi", "abcdefghi"},
+		"and a value returns at another edge":      {"E:abcde F:a F:fghi F:fghi", "abcdeafghi"},
 		"a resend in a second that lacks samples":  {"E:ab F:ab F:c", "abc"},
 		"a new name follows a leg that is ahead":   {"E:a E:bcdef X?bcd X?ef", "abcdef"},
 		"and both are new":                         {"E?abcdef X?abc X?def", "abcdef"},
