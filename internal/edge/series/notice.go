@@ -145,6 +145,10 @@ func (g *group) addSign(e *log.Entry, r *Reading) {
 	case sign.Sent.From >= timely.To:
 		sign.Heard[1] = sample.Span{From: timely.To - 1, To: timely.To}
 	}
+	// A fast clock's sign takes the frontier beyond its arrival, and the next would join it too late for a restatement there.
+	if sign.Sent.To > timely.To && !sign.IsChange && !r.lags() {
+		sign.Heard[1] = sign.Heard[1].Hull(sample.Span{From: timely.To - 1, To: min(sign.Sent.To, timely.To+column.RestateEvery)})
+	}
 	if r.isWill() {
 		sign.Source = 0
 	}
