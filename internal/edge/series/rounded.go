@@ -123,7 +123,8 @@ func (s *sensor) count(all []logged) []verdict {
 		for i, v := range counted {
 			verdicts[places[i]] = v
 		}
-		if counted != nil && start == nil && len(sent) == s.perSecond() && sent[0].opens {
+		isOneShort := len(sent) == s.perSecond()-1 && exact == nil && verdicts[places[0]] == isNoSequel // Jitter gives that.
+		if (counted != nil && len(sent) == s.perSecond() || isOneShort) && start == nil && sent[0].opens {
 			exact = places
 		}
 		if counted == nil {
@@ -137,7 +138,7 @@ func (s *sensor) count(all []logged) []verdict {
 	// A leg that has resent some out of turn, and still has too many, may have resent more.
 	isMuddled := func(places []int) bool {
 		own := len(withoutCopies(places, verdicts))
-		return exact != nil && len(exact) < own && own < len(places) && !slices.ContainsFunc(places, func(i int) bool {
+		return exact != nil && s.perSecond() < own && own < len(places) && !slices.ContainsFunc(places, func(i int) bool {
 			return !slices.ContainsFunc(exact, func(j int) bool { return repeats(all[i], all[j]) })
 		})
 	}

@@ -46,6 +46,7 @@ func TestTheRateTellsCopiesFromReturnsInARoundedTime(t *testing.T) {
 		"a resend comes before a second run":       {"E:<a E:bcdefghij E:<a E:<klmnopqrst", "abcdefghijklmnopqrst"},
 		"several in a second with one too few":     {"E:abcde E:f E:g E:h E:i E:fg E:hi", "abcdefghi"},
 		"and a value returns at another edge":      {"E:abcde F:a F:fghi F:fghi", "abcdeafghi"},
+		"a leg is muddled, and its twin one short": {"E:a E:b E:c E:d E:d E:e F:f X:<abcdd X:efgh F:abc F:dd F:egh", "abcdefgh"},
 		"a resend in a second that lacks samples":  {"E:ab F:ab F:c", "abc"},
 		"a new name follows a leg that is ahead":   {"E:a E:bcdef X?bcd X?ef", "abcdef"},
 		"and both are new":                         {"E?abcdef X?abc X?def", "abcdef"},
