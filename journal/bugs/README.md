@@ -31,6 +31,9 @@ With "No wrong answer", what is left concerns only tests, cost or reach. Open on
 | [seed-71321201](seed-71321201.md) | a switch is unsure as `farm_restarted`, though one edge kept running | Open |
 | [frozen-taker](frozen-taker.md) | a field gateway's alerts wait until it leaves a frozen edge | Open |
 | [seed-78053001](seed-78053001.md) | the check took a new linked snapshot's cut for one that was left open | The check was wrong |
+| [seed-87803011](seed-87803011.md) | a twin's resend counts twice in a rounded second of nine samples | Mended |
+| [fast-signs](fast-signs.md) | a slightly fast clock makes a gateway's switches silent for good | Mended |
+| [lone-disk](lone-disk.md) | what only one edge had of a lost quorum passes for kept, and then for a silence | Mended |
 | [hang-ups-vouch](hang-ups-vouch.md) | a Modbus switch keeps its value for 3 s after its device has gone | Mended |
 | [lone-pulse](lone-pulse.md) | a switch keeps a pulse that only a cut-off edge saw, if that edge then dies | Mended |
 | [seed-927437009](seed-927437009.md) | a record keeps a steady value's sample that a late change has taken back | Mended |
