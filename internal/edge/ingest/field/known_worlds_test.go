@@ -54,12 +54,12 @@ func TestKnownAChangeFollowsAStepBackOfWholeBeatsAtAMove(t *testing.T) {
 	withTakers(t, false, func(s *site) {
 		const step = -4 * second
 		s.beat(45, 0)
-		s.keep(at(stop, sample.Now(), 0))
 		s.edge = 1
-		s.beat(1, step)
+		s.beat(8, step)
 		s.keep(at(stop, sample.Now()+step, 1))
-		s.beat(60, step)
 		s.redate()
-		s.expectStop(60, "1")
+		if points := s.samples(stop); len(points) != 1 || points[0].Offset != -step {
+			s.Errorf("the change is dated early: %+v", points)
+		}
 	})
 }

@@ -34,7 +34,7 @@ func (t *turbine) recall(w *Write, p *Part, o *origin) {
 	}
 	lately := look(sample.Span{From: since - dating.StepProvedWithin, To: w.Arrived}, true)
 	beats := series.LoggedBeats(lately, kinds[0], o.Origin, w.leg, lag)
-	began, wentBack := replay(beats, since, lag)
+	began, wentBack := replay(beats, since, lag, !hasReversed(lately, kinds, o.Origin, lag))
 	if w.declared.IsTwin && (w.leg == 0 || areOfTwoLegs(beats)) { // One may lag behind the other.
 		wentBack = false
 	}
@@ -57,8 +57,7 @@ func (t *turbine) recall(w *Write, p *Part, o *origin) {
 	stepped -= series.AliveGap
 	for _, kind := range kinds {
 		series.EachChange(lately, kind, func(r *series.Reading, arrived sample.Time) {
-			isIts := r.Gateway == o.Gateway && (o.Source == 0 || r.Source == o.Source)
-			if isIts && (r.Traits&lastvalue.Unguided != 0 || arrived >= stepped) {
+			if isOf(r, o.Origin) && (r.Traits&lastvalue.Unguided != 0 || arrived >= stepped) {
 				pulse.await(records.SensorOf(kind, r.Sensor), r.Time, arrived)
 			}
 		})
@@ -66,13 +65,13 @@ func (t *turbine) recall(w *Write, p *Part, o *origin) {
 }
 
 // replay hears logged heartbeats as one edge would have. It returns when they began to have a lag that they have kept here since some time, and whether they went back then.
-func replay(beats []series.Beats, since, lag sample.Time) (began sample.Time, wentBack bool) {
+func replay(beats []series.Beats, since, lag sample.Time, mayBeResent bool) (began sample.Time, wentBack bool) {
 	const deepestResend = series.AliveGap + tolerance
 	var heard pulse
 	for i, b := range beats {
 		was := heard
 		heard.hear(b.Stamps, b.Arrived)
-		if heard.since == was.since || !heard.wentBack {
+		if heard.since == was.since || !heard.wentBack || !mayBeResent {
 			continue
 		}
 		// A gateway that changes edges sends again what the last has not answered.
@@ -83,6 +82,28 @@ func replay(beats []series.Beats, since, lag sample.Time) (began sample.Time, we
 		return since, false
 	}
 	return heard.since, heard.wentBack
+}
+
+func isOf(r *series.Reading, o lastvalue.Origin) bool {
+	return r.Gateway == o.Gateway && (o.Source == 0 || r.Source == o.Source)
+}
+
+// hasReversed reports whether a new change with some lag lies before one of its sensor that came on time. No resend has such a one.
+func hasReversed(entries []log.Entry, kinds []sample.KindID, o lastvalue.Origin, lag sample.Time) (has bool) {
+	stamps, prompt := map[records.SensorID][]sample.Time{}, map[records.SensorID]sample.Time{}
+	for _, kind := range kinds {
+		series.EachChange(entries, kind, func(r *series.Reading, arrived sample.Time) {
+			if !isOf(r, o) {
+				return
+			}
+			sensor := records.SensorOf(kind, r.Sensor)
+			has = has || r.Time < prompt[sensor] && dating.OnTime(arrived-r.Time, lag) && !slices.Contains(stamps[sensor], r.Time)
+			if stamps[sensor] = append(stamps[sensor], r.Time); dating.OnTime(arrived-r.Time, 0) {
+				prompt[sensor] = max(prompt[sensor], r.Time)
+			}
+		})
+	}
+	return has
 }
 
 // areOfTwoLegs reports whether two edges have had one heartbeat on time, as when a twin's legs share a name.

@@ -24,7 +24,7 @@ func TestAChangeFollowsASmallStepBackThatAnotherEdgeHears(t *testing.T) {
 	for _, c := range []struct {
 		ms     sample.Time
 		before int // So many of the heartbeats after the step go to the first edge.
-	}{{4000, 1}, {4000, 2}, {2500, 0}, {2500, 1}, {2500, 2}, {3300, 0}, {4700, 0}, {10_000, 0}, {3_600_000, 1}, {400 * 86_400_000, 1}} {
+	}{{4000, 0}, {3000, 0}, {4000, 1}, {4000, 2}, {2500, 0}, {2500, 1}, {2500, 2}, {3300, 0}, {4700, 0}, {10_000, 0}, {3_600_000, 1}, {400 * 86_400_000, 1}} {
 		for _, isTwin := range []bool{false, true} {
 			t.Run(fmt.Sprint(c, isTwin), func(t *testing.T) {
 				withTakers(t, isTwin, func(s *site) {
@@ -62,7 +62,16 @@ func TestHeartbeatsThatComeAgainAtAnotherEdgeAreNoStepBack(t *testing.T) {
 		late   sample.Time
 		before func(*site)
 	}{
-		"a slow resend":            {false, 4 * second, func(s *site) { s.beat(45, 0) }},
+		"a slow resend": {false, 4 * second, func(s *site) { s.beat(45, 0) }},
+		"which has changes": {false, 4 * second, func(s *site) {
+			s.beat(41, 0)
+			first := at(inlet, sample.Now(), 1)
+			s.keep(first)
+			s.beat(4, 0)
+			s.keep(at(inlet, sample.Now(), 2))
+			s.edge = 1
+			s.keep(first)
+		}},
 		"a leg that lags":          {true, 20 * second, bothLegs("second")},
 		"one with its twin's name": {true, 20 * second, bothLegs("first")},
 	} {
