@@ -34,4 +34,6 @@ Each heartbeat's sign now has its source's time, as a twin's had, and a twin's h
 
 **Its cost.** About 6 bytes more for each heartbeat and report-on-change kind. An edge of 0.6.0 logs no such times, so a step is not proved across a move from one.
 
-**The limit.** If the first heartbeat at the new edge has just the time of one at the old, and goes back by under 5 s, it is taken for a resend, which a move commonly brings. That needs a step of whole beats between the last heartbeat and the move, and gives the same input as a slow resend. The changes are marked: `TestKnownAChangeFollowsAStepBackOfWholeBeatsAtAMove`.
+**The limit.** If the first heartbeat at the new edge has just the time of one at the old, and goes back by up to 5 s, it is taken for a resend, which a move commonly brings. That needs a step of whole beats between the last heartbeat and the move.
+An independent reader saw that the input can differ all the same: a new change that lies before its sensor's last is no resend, and only that one misses its alert. It now proves the step (`hasReversed`), if it has come by the one look in the logs, 3 s after the move.
+Other changes stay that much early, and are marked: `TestKnownAChangeFollowsAStepBackOfWholeBeatsAtAMove`.
