@@ -3,6 +3,7 @@ package simulation
 import (
 	"slices"
 	"sort"
+	"testing"
 
 	"github.com/windsnap/windsnap/api"
 	"github.com/windsnap/windsnap/internal/sample"
@@ -48,8 +49,7 @@ func (a *audit) mayBeUnsure(s *sensor, u *api.Unsure) bool {
 	case records.GatewayPaused:
 		return g.hasWrongClock() || g.hadPaused(since, span.From)
 	case records.ConnectionLost: // A gateway finds that its edge has hung up only when it next sends.
-		endsAtABirth := g.births.Meets(sample.Span{From: span.To - 1, To: span.To}) // Nothing shows that a bridge lost no message before it.
-		return endsAtABirth || g.stays.endedIn(sample.Span{From: since - clockTolerance, To: g.nextSend(span.From) + recovery})
+		return g.ledToABirth(since, span.To) || g.stays.endedIn(sample.Span{From: since - clockTolerance, To: g.nextSend(span.From) + recovery})
 	case records.OrderUnknown:
 		return s.mayHaveComeOutOfOrder()
 	case records.EdgeCrashed:
@@ -109,6 +109,24 @@ func (g *gateway) hadPaused(after, at sample.Time) bool {
 		}
 	}
 	return hasSigns
+}
+
+// ledToABirth reports whether a bridge was sending its node's birth at one time, and had delivered nothing taken well after another.
+// Nothing shows that it lost no message between those.
+func (g *gateway) ledToABirth(since, at sample.Time) bool {
+	i := slices.IndexFunc(g.births, func(birth sample.Span) bool { return birth.Has(at) })
+	cameBetween := func(x *reading) bool {
+		return x.taken > since+clockTolerance && x.acked != 0 && x.acked <= g.births[i].From
+	}
+	return i >= 0 && !slices.ContainsFunc(slices.Concat(g.kinds...), func(s *sensor) bool { return slices.ContainsFunc(s.readings, cameBetween) })
+}
+
+func TestChecksAllowAMarkBeforeABirthOnlyFromTheLastMessage(t *testing.T) {
+	last := &sensor{readings: []*reading{{taken: 20 * second, acked: 21 * second}}}
+	g := &gateway{kinds: [][]*sensor{{last}}, births: sample.Spans{{From: 30 * second, To: 31 * second}}}
+	if !g.ledToABirth(20*second, 31*second) || g.ledToABirth(10*second, 31*second) || g.ledToABirth(20*second, 32*second) {
+		t.Error("it must be allowed from the last message to the birth, and no further either way")
+	}
 }
 
 // mayHaveComeOutOfOrder reports whether an edge may have read one of its changes after another value that is dated no earlier.
