@@ -6,6 +6,8 @@ With "No wrong answer", what is left concerns only tests, cost or reach. Open on
 
 | Bug | What goes wrong | State |
 |---|---|---|
+| [summit-2](summit-2.md) | late samples for a forgotten alert leave its record partial | Open |
+| [seed-70053018](seed-70053018.md) | a step back within a blackout's backlog is `farm_down` for a while | Open |
 | [seed-73053007](seed-73053007.md) | a record's revision waits a minute after an admin's offset | Open |
 | [seed-243707](seed-243707.md) | an alert comes 0.6 s late, with one disk full and another put back | Open |
 | [twin-dated](twin-dated.md) | a twin's backlog is dated in full, though no clock is wrong | Mended in part |
@@ -31,6 +33,8 @@ With "No wrong answer", what is left concerns only tests, cost or reach. Open on
 | [seed-71321201](seed-71321201.md) | a switch is unsure as `farm_restarted`, though one edge kept running | Open |
 | [frozen-taker](frozen-taker.md) | a field gateway's alerts wait until it leaves a frozen edge | Open |
 | [seed-78053001](seed-78053001.md) | the check took a new linked snapshot's cut for one that was left open | The check was wrong |
+| [summit-3](summit-3.md) | after an outage, one rule's flood makes another's lone alerts late at headquarters | Mended |
+| [seed-86053018](seed-86053018.md) | a Go client that starts beside a lone edge keeps its wrong clock | Mended |
 | [seed-87803011](seed-87803011.md) | a twin's resend counts twice in a rounded second of nine samples | Mended |
 | [fast-signs](fast-signs.md) | a slightly fast clock makes a gateway's switches silent for good | Mended |
 | [lone-disk](lone-disk.md) | what only one edge had of a lost quorum passes for kept, and then for a silence | Mended |

@@ -15,5 +15,5 @@ A first try went by the arrivals that were settled. In the second seed, live mes
 
 **Two faults of the check,** in the first seed.
 
-- It called a switch's `connection_lost` of 1 ms groundless. That ended at a bridged node's rebirth, as the manual says it does. The check now knows of those births.
-- The story ends 5.5 minutes after the last fault, though the backlog takes most of that. A revision that is waiting out its doubled pause comes 2 s too late, so the seed still fails, as `lost`. Played on, that record is right. The limit was left alone.
+- It called a switch's `connection_lost` of 1 ms groundless. That ran from a bridged node's last message to its rebirth, as the manual says it does. The check now knows of those births.
+- The story ends 5.5 minutes after the last fault, though the backlog takes most of that. In one order, a revision that was waiting out its doubled pause came 2 s too late, and the seed failed as `lost`. Played on, that record was right. The limit was left alone, so the seed is not among those that CI plays.
