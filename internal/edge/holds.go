@@ -69,7 +69,7 @@ func (e *Edge) noteMadeGoodElsewhere(ctx context.Context, unlisted map[ingest.He
 		reads.Go(func() {
 			for _, hold := range spans[max(0, len(spans)-mostHolds):] {
 				if hold.Len() <= longest {
-					e.holds.NoteMadeGood(who, ingest.MadeGoodIn(hold, who.Turbine, periodic, gather))
+					e.holds.NoteMadeGood(who, hold, ingest.MadeGoodIn(hold, who.Turbine, periodic, gather))
 				}
 			}
 		})

@@ -50,6 +50,14 @@ func (t *task) doubtLulls(spans sample.Spans) (hasSome bool) {
 	return true
 }
 
+// mayHaveWaited returns the part of a late span that is made good, if its samples may have come while their hold lasted.
+func (t *task) mayHaveWaited(late *state.Late) sample.Spans {
+	holds := t.holds.Load()
+	return slices.DeleteFunc(t.heeded.Load().Good(t.raw, late.Span), func(good sample.Span) bool {
+		return !slices.ContainsFunc(t.raw, func(g sample.Group) bool { return holds.GoodUntil(g, good.To) >= sample.Now()-holdGoesOnFor })
+	})
+}
+
 func (s *spec) currentHolds() *state.Holds { return s.holds.Load().WithGoodOf(s.heeded.Load()) }
 
 // heldUntil is for stage.Task.WaitOutHolds. A silence that ends meanwhile raises nothing unless that time is made good, so it is unjudged.

@@ -226,7 +226,7 @@ func (r *run) feedSpan(input int, stretch *series.Stretch, span sample.Span, dea
 	}
 	r.notePresumed(g, stretch)
 	r.stages.HearAll(g.Turbine, stretch.Hearings(), span)
-	r.stages.Waited(g, stretch.Runs, r.heeded.Load().Good([]sample.Group{g}, span))
+	r.heeded.Load().TellWaited(r.stages, g, stretch.Runs, span)
 	for _, part := range deaf.Clip(span) {
 		r.stages.Deaf(g, part)
 	}

@@ -285,7 +285,7 @@ func (t *task) doubt(listed []state.Late) (some bool) {
 		}
 		t.mu.Lock()
 		if t.distrust(); !named && t.isSpared(late) {
-			some = t.testsSilence && t.doubtLulls(t.heeded.Load().Good(t.raw, late.Span)) || some
+			some = t.testsSilence && t.doubtLulls(t.mayHaveWaited(late)) || some
 			t.mu.Unlock()
 			continue
 		}

@@ -44,6 +44,24 @@ func TestWhatAGatewayMakesGoodOfItsHold(t *testing.T) {
 				r.request(1, float64(3*i-1), float64(3*i), 3, false)
 			}
 		}, "1 to 12;", ""},
+		"only another turbine has kept its samples": {func(r *holdRig) {
+			go r.request(2, -1, 0, 9.1, true)
+			r.request(1, -1, 0, 9.1, true)
+			r.request(2, 0, 9, 0.1, true)
+			r.request(1, 8, 9, 0.1, true)
+		}, "1 to 9.7;", "8 to 9;"},
+		"one of its clocks is behind": {func(r *holdRig) {
+			r.request(1, -2, -1, 0, true)
+			r.request(1, -121, -120, 0, true)
+			r.request(1, -1, 0, 9.1, true)
+			r.request(1, 0, 9, 0.1, true)
+		}, "1 to 9.6;", ""},
+		"it has stopped, and another turbine falls further behind": {func(r *holdRig) {
+			r.request(1, -1, 0, 0, true)
+			for i := range 10 {
+				r.request(2, float64(i-1), float64(i), 2.1, true)
+			}
+		}, "1 to 31;", "0 to 1;"},
 		"they come after its hold": {func(r *holdRig) {
 			r.request(1, -1, 0, 3, false)
 			time.Sleep(time.Minute)
@@ -93,9 +111,10 @@ func TestWhatAGatewayMakesGoodOfItsHold(t *testing.T) {
 			for who, spans := range r.Unlisted() {
 				for _, span := range spans {
 					switch text := fmt.Sprintf("%g to %g;", (span.From - r.start).Seconds(), (span.To - r.start).Seconds()); {
+					case who.Turbine != 1:
 					case who.IsMadeGood:
 						good += text
-					case who.Turbine == 1:
+					default:
 						held += text
 					}
 				}

@@ -12,6 +12,7 @@ import (
 	"github.com/windsnap/windsnap/internal/edge/series"
 	"github.com/windsnap/windsnap/internal/net/trust"
 	"github.com/windsnap/windsnap/internal/sample"
+	"github.com/windsnap/windsnap/internal/sample/column"
 )
 
 // Caller is one connection of a gateway, or one request. It is safe for concurrent use, and a nil Caller notes nothing.
@@ -33,6 +34,7 @@ type callers struct {
 	turbines        []int
 	brought         map[int]sample.Kinds
 	isTwin, hasSent bool
+	hasChanges      bool                 // It has reported some value on change.
 	seen            map[int]sample.Kinds // Those of its periodic entries.
 	// waits has each that is under way, oldest first. None counts from before woke, the end of the edge's last long freeze.
 	waits []*wait
@@ -179,12 +181,12 @@ func (c *Caller) Bring(entries ...log.Entry) (kept func()) {
 		c.strain.take(entries)
 	}
 	if keepsPace && !isOwed { // Otherwise it may only have opened with something new, and have the rest yet to send again.
-		c.held.To = min(c.held.To, now+restOfFlush)
+		c.held.To = min(c.held.To, now+max(restOfFlush, c.unrestated()))
 	}
 	if isItsBacklog := c.amends.hold.From-heldAfter < reached && reached <= c.waited; isItsBacklog && now <= c.held.To {
-		c.held.To = max(c.held.To, min(c.retries, now+restOfFlush))
+		c.held.To = max(c.held.To, min(c.retries, now+max(restOfFlush, c.unrestated())))
 	}
-	c.amends.note(now, m)
+	c.amends.bring(now, m)
 	return func() { c.keep(m, now) }
 }
 
@@ -219,11 +221,24 @@ func (c *Caller) keepPace(now sample.Time) {
 func (c *callers) leastUnkept(now sample.Time) sample.Time {
 	least := now
 	for _, p := range c.paces {
-		if p.unkept >= max(c.rested, now-2*longestRetry) {
-			least = min(least, p.reached)
-		}
+		least = min(least, c.unkeptOf(p, now))
 	}
 	return least
+}
+
+func (c *callers) unkeptOf(p *turbinePace, now sample.Time) sample.Time {
+	if p.unkept < max(c.rested, now-2*longestRetry) {
+		return now
+	}
+	return min(p.reached, now-1)
+}
+
+// unrestated returns how long after its signs of life have come a switch of the gateway's may still not be heard.
+func (c *callers) unrestated() sample.Time {
+	if c.hasChanges && len(c.seen) > 0 {
+		return column.RestateEvery
+	}
+	return 0
 }
 
 // keep takes a message, and when that came.
@@ -240,16 +255,13 @@ func (c *callers) keep(m message, came sample.Time) {
 	}
 }
 
-// madeGood returns what it has made good of its latest hold.
-func (c *callers) madeGood(now sample.Time) sample.Spans {
+// madeGood returns what it has made good of its latest hold, by turbine.
+func (c *callers) madeGood(now sample.Time) map[int]sample.Spans {
 	oldest := now
 	if len(c.waits) > 0 {
 		oldest = c.waits[0].began
 	}
-	if good := c.amends.settled(now, oldest); len(good) > 0 {
-		return good.Clip(sample.Span{To: c.leastUnkept(now)})
-	}
-	return nil
+	return c.amends.settled(now, oldest, func(turbine int) sample.Time { return c.unkeptOf(c.paces[turbine], now) })
 }
 
 // learn notes the kinds of which an entry has samples. Its notices and signs of life name other gateways' switches too.
@@ -274,18 +286,19 @@ func (c *callers) learn(e *log.Entry) {
 		}
 	}
 	if kinds != "" {
+		c.hasChanges = c.hasChanges || e.Flags&log.Changes != 0 && kinds != c.brought[e.Turbine]
 		c.brought[e.Turbine] = kinds
 	}
 }
 
-// firstSample returns the sensor of a section's, if it has any.
-func firstSample(section []byte) (sensor uint16, ok bool) {
+// firstSample returns a section's, if it has any.
+func firstSample(section []byte) (_ series.Reading, ok bool) {
 	for r := range series.Readings(log.SectionBody(section)) {
 		if r.IsSample() {
-			return r.Sensor, true
+			return r, true
 		}
 	}
-	return 0, false
+	return series.Reading{}, false
 }
 
 // WasUnread takes a time in which the edge was frozen, if the gateway has stayed with it, and had sent meanwhile.
@@ -295,8 +308,9 @@ func (c *Caller) WasUnread(span sample.Span) {
 		defer c.mu.Unlock()
 		span.From += heldAfter
 		c.found = c.found.Add(span)
-		if c.amends.follow(span); !span.Empty() && span.To > c.held.To { // Only its backlog has that go on.
+		if c.amends.follow(span); !span.Empty() && span.To > c.held.To { // Only its backlog and its switches have that go on.
 			c.held, c.waited, c.retries = span, span.To, span.To+min(span.Len(), longestRetry)
+			c.held.To += c.unrestated()
 		}
 	}
 }

@@ -108,7 +108,9 @@ func (h *Holds) collect(now sample.Time) {
 				h.note(who, c.found...)
 			}
 		}
-		h.note(Held{Gateway: c.name, IsMadeGood: true}, c.madeGood(now)...)
+		for turbine, spans := range c.madeGood(now) {
+			h.note(Held{Gateway: c.name, Turbine: turbine, IsMadeGood: true}, spans...)
+		}
 		c.found = nil
 		c.mu.Unlock()
 	}
@@ -122,11 +124,17 @@ func (h *Holds) note(who Held, spans ...sample.Span) {
 	}
 }
 
-// NoteMadeGood takes what a gateway has made good for one turbine, at any edge.
-func (h *Holds) NoteMadeGood(who Held, spans sample.Spans) {
+// NoteMadeGood takes what a gateway's samples of one turbine cover of a hold, at any edge.
+func (h *Holds) NoteMadeGood(who Held, hold sample.Span, covered sample.Spans) {
 	h.mu.Lock()
 	defer h.mu.Unlock()
-	h.note(Held{Gateway: who.Gateway, Turbine: who.Turbine, IsMadeGood: true}, spans...)
+	for _, c := range h.callers {
+		c.mu.Lock()
+		if c.name == who.Gateway && c.amends.isEven(who.Turbine, hold.From) {
+			h.note(Held{Gateway: who.Gateway, Turbine: who.Turbine, IsMadeGood: true}, covered...)
+		}
+		c.mu.Unlock()
+	}
 }
 
 // Unlisted returns the holds up to now that the ledger lacks.

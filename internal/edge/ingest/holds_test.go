@@ -104,6 +104,12 @@ func TestWhenAGatewayIsHeldBack(t *testing.T) {
 				done()
 			}
 		}, "turbine 7 kinds 02 from 1 to 2.5;turbine 7 kinds 02 from 3 to 6;"},
+		"its switch is heard only at the next restatement": {func(r *holdRig) {
+			data := log.AppendSection(nil, 1, series.AppendReadings(nil, []series.Reading{{Time: r.start}}))
+			r.Bring(log.Entry{Turbine: 7, Form: log.Field, Flags: log.Changes, Kinds: sample.KindsOf(1), Data: data})
+			r.send(0, 3*time.Second)
+			r.send(3, 0)
+		}, "turbine 7 kinds 02 from 1 to 4;"},
 		"all that it sends is refused": {func(r *holdRig) {
 			defer r.Wait()()
 			r.Bring()
@@ -136,8 +142,8 @@ func TestWhenAGatewayIsHeldBack(t *testing.T) {
 			got, unlisted := "", r.Unlisted()
 			for who, spans := range unlisted {
 				for _, span := range spans {
-					if who.Turbine == 0 && !who.IsStarved {
-						continue // It bears on nobody by itself.
+					if who.Turbine == 0 && !who.IsStarved || who.IsMadeGood {
+						continue // It holds nobody back by itself.
 					}
 					got += fmt.Sprintf("turbine %d kinds %x from %g to %g;", who.Turbine, string(who.Kinds), (span.From - r.start).Seconds(), (span.To - r.start).Seconds())
 				}

@@ -70,9 +70,9 @@ func firstSampleOf(e *log.Entry) (sensor uint16, ok bool) {
 		return 0, true
 	}
 	for _, section := range e.FieldSections {
-		if sensor, ok = firstSample(section); ok {
-			break
+		if r, ok := firstSample(section); ok {
+			return r.Sensor, true
 		}
 	}
-	return sensor, ok
+	return 0, false
 }

@@ -197,7 +197,7 @@ func (p *player) feed(task *stage.Task, g sample.Group, stretch *series.Stretch)
 	for run := range sample.Runs(heard) {
 		task.Hear(g.Turbine, run)
 	}
-	task.Waited(g, stretch.Runs, p.holds.Good([]sample.Group{g}, stretch.Span))
+	p.holds.TellWaited(task, g, stretch.Runs, stretch.Span)
 	// What the farm has lost, or couldn't hear, is no source's silence.
 	deaf := p.table.Deaf.Clip(stretch.Span)
 	for _, hole := range stretch.Holes {

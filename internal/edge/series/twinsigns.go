@@ -18,6 +18,8 @@ const (
 	CopiesFrom = sample.Second
 	// untoldFor is how long a leg may have gone on after its last sign, since kinds in other lanes are told only once a second.
 	untoldFor = 1200 * sample.Millisecond
+	// A leg that keeps its lag to within lagLeeway, for longer than that, goes at a clock's pace and not a backlog's.
+	lagLeeway = 750 * sample.Millisecond
 	// So much is remembered of each witness.
 	mostTakers, mostLifeSpans = 16, 32
 )
@@ -48,6 +50,8 @@ type shownBy struct {
 	isFalling       bool // The arrival before the last began earlier than all.
 	// skipped is the pauses in its times, which a backlog may yet fill in any order.
 	skipped sample.Spans
+	// Its signs have kept about one lag since some arrival.
+	lag, lagSince sample.Time
 }
 
 // lifeOf returns the time for which a reading shows life, and how late it is.
@@ -172,13 +176,17 @@ func (by *shownBy) moveTo(span sample.Span, arrived sample.Time, isChange bool) 
 	if arrived > by.arrived {
 		by.before, by.arrived, by.isFalling = by.reached, arrived, by.reached.From < by.before.From
 	}
+	if lag := arrived - span.To; max(lag-by.lag, by.lag-lag) > lagLeeway {
+		by.lag, by.lagSince = lag, arrived
+	}
+	fills := arrived-by.lagSince <= lagLeeway && by.skipped.Meets(sample.Span{From: span.To - 1, To: span.To})
 	if !by.reached.Empty() && span.From > by.reached.To+AliveGap {
 		by.skipped = by.skipped.Add(sample.Span{From: by.reached.To, To: span.From + untoldFor})
 		by.skipped = by.skipped[max(0, len(by.skipped)-mostLifeSpans):]
 	}
 	by.reached = by.reached.Hull(span)
 	falls := span.From < by.before.From && (isChange || by.isFalling || span.To >= by.before.From-AliveGap)
-	if falls || span.To > by.before.To || by.skipped.Meets(sample.Span{From: span.To - 1, To: span.To}) {
+	if falls || fills || span.To > by.before.To {
 		return true
 	}
 	if span.To < by.before.To-AliveGap { // What it had shown may be of a clock's first run.

@@ -133,3 +133,23 @@ func TestALegThatSendsItsBacklogNewestFirstShowsNoLife(t *testing.T) {
 		}
 	}
 }
+
+func TestALegThatStepsBackIntoItsOwnPauseIsHeard(t *testing.T) {
+	var life series.ShownLife
+	for second := range 60 {
+		arrived := twinsBegan + sample.Time(second)*sample.Second
+		span, isHeard := sample.Span{From: arrived - 1, To: arrived}, false
+		sign := series.SignOfLife(lastvalue.Origin{Gateway: 7}, 0, span)
+		sign.SetBeat(arrived - sample.Time(22*min(1, second/25))*sample.Second)
+		for leg, sends := range []bool{second < 25, second < 2 || second >= 20} {
+			e := &log.Entry{
+				ID: log.NewID(uint64(1+leg), 1), Form: log.Field, Arrived: arrived, Span: span, Kinds: sample.KindsOf(0),
+				Data: log.AppendSection(nil, 0, series.AppendReadings(nil, []series.Reading{sign})),
+			}
+			isHeard = sends && life.Take(e, e.Kinds) == e || isHeard
+		}
+		if !isHeard && second != 25 { // The first looks just like a backlog's.
+			t.Fatalf("neither leg is heard at %d s", second)
+		}
+	}
+}

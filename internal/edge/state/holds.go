@@ -10,6 +10,7 @@ import (
 
 	"github.com/windsnap/windsnap/internal/edge/presence"
 	"github.com/windsnap/windsnap/internal/rule/plan"
+	"github.com/windsnap/windsnap/internal/rule/stage"
 	"github.com/windsnap/windsnap/internal/sample"
 )
 
@@ -34,7 +35,7 @@ func Sends(gateway string, turbine int, kinds sample.Kinds) Outage {
 	return Outage{Turbine: turbine, Protocol: hex.EncodeToString([]byte(kinds)), Cause: sends + gateway}
 }
 
-// MadeGood is the key for what a gateway, or either of its legs, has made good for a turbine, or with zero for all.
+// MadeGood is the key for what a gateway, or either of its legs, has made good for a turbine.
 func MadeGood(gateway string, turbine int) Outage {
 	return Outage{Turbine: turbine, Cause: madeGood + gateway}
 }
@@ -109,7 +110,7 @@ func (h *Holds) From(groups []sample.Group, key plan.Key, at, count sample.Time)
 	held := endingFrom(h.ofAll, at)
 	for one := range h.sendersOf(groups, key) {
 		own := h.of(one, at).Union(h.of(heldOne{gateway: one.gateway}, at))
-		held = held.Union(endingFrom(inDoubt(own, h.goodOf(one), count), at))
+		held = held.Union(endingFrom(inDoubt(own, h.good[one], count), at))
 	}
 	return held
 }
@@ -138,19 +139,31 @@ func (h *Holds) GoodSince(earlier *Holds, groups []sample.Group, span sample.Spa
 		return nil
 	}
 	for one := range h.sendersOf(groups, plan.Key{}) {
-		if own, had := h.goodOf(one), earlier.goodOf(one); !slices.Equal(own, had) {
+		if own, had := h.good[one], earlier.good[one]; !slices.Equal(own, had) {
 			good = good.Union(endingFrom(own, span.From).Clip(span).Minus(had))
 		}
 	}
 	return good
 }
 
-func (h *Holds) goodOf(one heldOne) sample.Spans {
-	ofAll := h.good[heldOne{gateway: one.gateway}]
-	if len(h.good[one]) == 0 {
-		return ofAll
+// TellWaited gives a task those of a group's runs that lie in a span, and have made a hold good.
+func (h *Holds) TellWaited(task *stage.Task, g sample.Group, runs []byte, span sample.Span) {
+	for _, good := range h.Good([]sample.Group{g}, span) {
+		task.Waited(g, runs, good, h.GoodUntil(g, good.To))
 	}
-	return slices.Clone(ofAll).Union(h.good[one])
+}
+
+// GoodUntil returns by when the samples had come that have made some time good: about the end of its hold, at any leg.
+func (h *Holds) GoodUntil(g sample.Group, at sample.Time) (until sample.Time) {
+	const leeway = 1500 * sample.Millisecond // What is made good begins a little before a hold, and is noted until a little after.
+	for one := range h.sendersOf([]sample.Group{g}, plan.Key{}) {
+		for _, spans := range h.byGateway[one] {
+			if spans = endingFrom(spans, at); len(spans) > 0 && spans[0].From <= at+leeway {
+				until = max(until, spans[0].To+leeway)
+			}
+		}
+	}
+	return until
 }
 
 // LegUntil returns the end of a twin's hold at one edge in which a time lies that is not made good, or else that time.
@@ -158,7 +171,7 @@ func (h *Holds) LegUntil(groups []sample.Group, key plan.Key, at sample.Time) sa
 	until := at
 	for one := range h.sendersOf(groups, key) {
 		for leg, spans := range h.byGateway[one] {
-			if spans = endingFrom(spans, at); leg != "" && len(spans) > 0 && spans[0].Has(at) && !h.goodOf(one).Meets(sample.Span{From: at - 1, To: spans[0].To}) {
+			if spans = endingFrom(spans, at); leg != "" && len(spans) > 0 && spans[0].Has(at) && !h.good[one].Meets(sample.Span{From: at - 1, To: spans[0].To}) {
 				until = max(until, spans[0].To)
 			}
 		}

@@ -42,8 +42,8 @@ func TestASilenceWaitsOnlyForWhatIsNotMadeGood(t *testing.T) {
 	s := state.New(1)
 	s.Outages = state.Outages{
 		state.HeldBack("g", 1, ""): {{From: 10, To: 100}}, state.Sends("g", 1, ""): {{From: 10, To: 100}},
-		state.MadeGood("g", 0): {{From: 9, To: 30}}, state.MadeGood("g", 1): {{From: 40, To: 80}},
-		state.MadeGood("g", 2): {{From: 9, To: 100}}, state.MadeGood("h", 0): {{From: 9, To: 100}},
+		state.MadeGood("g", 1): {{From: 9, To: 30}, {From: 40, To: 80}},
+		state.MadeGood("g", 2): {{From: 9, To: 100}}, state.MadeGood("h", 1): {{From: 9, To: 100}},
 	}
 	for due, want := range map[sample.Time]sample.Time{12: 12, 30: 30, 31: 48, 47: 48, 49: 49, 81: 100} {
 		if got := s.Holds().Until([]sample.Group{{Turbine: 1, Kind: 1}}, plan.Key{Turbine: 1}, due, 8); got != want {

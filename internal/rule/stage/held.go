@@ -40,54 +40,61 @@ func (s *silence) isHeld(key int, d *postponement, since, count, t sample.Time) 
 	return !d.isOver
 }
 
-// Waited takes a group's runs, of which the farm kept those in some spans waiting. No silence counts from before such a sample.
+// waitedSample was taken at some time, and had come by another if it is the farm that kept it waiting.
+type waitedSample struct{ taken, by sample.Time }
+
+// Waited takes a group's runs, of which the farm may have kept those in a span waiting until some time. Up to then, no silence counts from before such a sample.
 // It ends none, since it was not heard. Each call for a group must be for later times than the last.
-func (t *Task) Waited(group sample.Group, runs []byte, spans sample.Spans) {
+func (t *Task) Waited(group sample.Group, runs []byte, span sample.Span, until sample.Time) {
 	s := t.detector.silence
-	if s == nil || len(spans) == 0 {
+	if s == nil {
 		return
 	}
 	if s.waited == nil {
-		s.waited = map[int][]sample.Time{}
+		s.waited, s.lastWaited = map[int][]waitedSample{}, make([]waitedSample, len(s.excused))
 	}
 	for whole := range sample.Runs(runs) {
+		r := whole.Clip(span)
 		for _, in := range t.ears(group) {
-			for sensor := max(whole.First, in.first); sensor < min(whole.First+whole.Sensors, in.first+in.count); sensor++ {
-				s.noteWaited(in.column+sensor-in.first, whole, spans)
+			for sensor := max(r.First, in.first); r.Count > 0 && sensor < min(r.First+r.Sensors, in.first+in.count); sensor++ {
+				s.noteWaited(in.column+sensor-in.first, &r, until)
 			}
 		}
 	}
 }
 
 // noteWaited keeps only the last of each tick.
-func (s *silence) noteWaited(column int, whole *sample.Run, spans sample.Spans) {
+func (s *silence) noteWaited(column int, r *sample.Run, until sample.Time) {
 	if !s.lulls.isPeriodic[column] && s.hasOthers[column] { // Its value may only be presumed to hold.
 		return
 	}
-	times := s.waited[column]
-	for _, span := range spans {
-		r := whole.Clip(span)
-		for row := range r.Count {
-			if n := len(times); n > 0 && floorTo(times[n-1]-1, plan.Tick) == floorTo(r.Time(row)-1, plan.Tick) {
-				times = times[:n-1]
-			}
-			times = append(times, r.Time(row))
+	list := s.waited[column]
+	for row := range r.Count {
+		if n := len(list); n > 0 && floorTo(list[n-1].taken-1, plan.Tick) == floorTo(r.Time(row)-1, plan.Tick) {
+			list = list[:n-1]
 		}
+		list = append(list, waitedSample{r.Time(row), until})
 	}
-	if len(times) > 0 {
-		s.waited[column] = times
-	}
+	s.waited[column] = list
 }
 
 func (s *silence) passWaited(t sample.Time) {
-	for column, times := range s.waited {
-		passed := sort.Search(len(times), func(i int) bool { return times[i] > t })
+	for column, list := range s.waited {
+		passed := sort.Search(len(list), func(i int) bool { return list[i].taken > t })
 		if passed == 0 {
 			continue
 		}
-		s.excused[column], s.edge = max(s.excused[column], times[passed-1]), max(s.edge, times[passed-1])
-		if s.waited[column] = times[passed:]; passed == len(times) {
+		s.lastWaited[column], s.edge = list[passed-1], max(s.edge, list[passed-1].taken)
+		if s.waited[column] = list[passed:]; passed == len(list) {
 			delete(s.waited, column)
 		}
 	}
+}
+
+// excusedAt returns from when a column's silence may count at t. A sample that has not been heard by the end of its wait was late by itself.
+func (s *silence) excusedAt(column int, t sample.Time) sample.Time {
+	if s.lastWaited != nil && t <= s.lastWaited[column].by {
+		return max(s.excused[column], s.lastWaited[column].taken)
+	}
+	return s.excused[column]
 }

@@ -22,8 +22,9 @@ type silence struct {
 	keys      []silentKey
 	lulls     lulls
 	heldUntil func(key int, due, count sample.Time) sample.Time // It may be nil.
-	// waited has, by column, the times yet to be passed of samples that the farm kept waiting.
-	waited map[int][]sample.Time
+	// waited has, by column, the samples yet to be passed that the farm kept waiting, and lastWaited the last that was. Both may be nil.
+	waited     map[int][]waitedSample
+	lastWaited []waitedSample
 }
 
 type silentKey struct {
@@ -191,7 +192,7 @@ func (s *silence) tick(key int, t, opened sample.Time) (tests verdict) {
 		if s.lulls.isPeriodic[column] {
 			periodic = max(periodic, s.read.at[column])
 		}
-		heard, deaf, excused = max(heard, s.read.at[column]), max(deaf, s.deaf[column]), max(excused, s.excused[column])
+		heard, deaf, excused = max(heard, s.read.at[column]), max(deaf, s.deaf[column]), max(excused, s.excusedAt(column, t))
 	}
 	s.lulls.note(key, periodic)
 	k.since = max(heard, deaf, excused)
@@ -245,8 +246,8 @@ func (s *silence) idle(span sample.Span) {
 // nextEdge returns the first start or end of a lost span, or sample that waited, which is yet to be passed at t.
 func (s *silence) nextEdge(t sample.Time) sample.Time {
 	next := sample.Forever
-	for _, times := range s.waited {
-		next = min(next, times[0])
+	for _, list := range s.waited {
+		next = min(next, list[0].taken)
 	}
 	for _, in := range s.read.inlets {
 		for _, span := range in.lost {

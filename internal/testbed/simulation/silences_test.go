@@ -12,7 +12,7 @@ import (
 // Promise 8 for "silent", which is judged on arrival times. A sample arrived at some time from
 // its sending to its acknowledgement, and one that came within 250 ms of its own time may count as heard then. An earlier one may count 250 ms late.
 // A copy that was left with a frozen edge may arrive again, at the instant when that wakes.
-// One that was taken while the farm held its gateway back may count at its own time too.
+// One that was taken and sent while the farm held its gateway back may count at its own time too.
 // So an alert must lie in a silence that there may have been, and each silence that there certainly was must have one.
 
 // beat allows for the 100 ms of a batch, of a tick, and of a gateway's look for acknowledgements.
@@ -74,7 +74,7 @@ func (s *silences) hear(from *sensor) {
 			way = way.Hull(instant(min(x.at, way.To+timely)))
 		}
 		s.heard = append(s.heard, arrived{way, x.acked != 0})
-		if x.acked != 0 && held.Meets(instant(x.taken)) {
+		if x.acked != 0 && held.Meets(instant(x.taken)) && held.Meets(instant(x.sent)) {
 			s.heard = append(s.heard, arrived{Span: instant(x.at)})
 		}
 		if x.acked != 0 && waits.Covers(sample.Span{From: x.taken - second, To: x.acked}) && x.at == x.taken {
