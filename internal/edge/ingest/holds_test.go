@@ -109,7 +109,7 @@ func TestWhenAGatewayIsHeldBack(t *testing.T) {
 			r.Bring(log.Entry{Turbine: 7, Form: log.Field, Flags: log.Changes, Kinds: sample.KindsOf(1), Data: data})
 			r.send(0, 3*time.Second)
 			r.send(3, 0)
-		}, "turbine 7 kinds 02 from 1 to 4;"},
+		}, "turbine 7 kinds 06 from 1 to 4;"},
 		"all that it sends is refused": {func(r *holdRig) {
 			defer r.Wait()()
 			r.Bring()
