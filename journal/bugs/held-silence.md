@@ -44,7 +44,7 @@ Now only a single long wait counts, and only for kinds of which some edge that h
 That fix left two faults, which an independent reader named. Only a wait of 1 s counted, so many short ones still gave a confirmed false silence.
 And a hold put true silences off without bound, and lost those that ended meanwhile. Each cure for the first made the second worse, since a hold had no way to end but time.
 
-**Made good.** While a hold lasts, the edge lists for which of its time the gateway has brought periodic samples that are now on two disks (`edge/ingest/amends.go`).
+**Made good.** While a hold lasts, the edge lists for which of its time the gateway has brought periodic samples of each turbine that are now on two disks (`edge/ingest/amends.go`).
 There a sample counts as if it had come on time, and a silence needs no waiting. The task judges that time again, unless every key was steadily heard, and the alert gets the time at which it fell due.
 A gap in all of a gateway's samples makes nothing good, since a gateway that polls and sends in one loop takes none while it waits.
 An edge that was parted asks the logs before it lists its holds, since its gateways have gone on elsewhere. This too is stored among the outages.
@@ -65,15 +65,25 @@ An edge that was parted asks the logs before it lists its holds, since its gatew
 **What failed on the way.** Reviews of silence leave late samples out, to save work, so the first version saw the evidence and not the samples. They now read in full where a hold is made good.
 With a slow ledger, a silence was announced at what only seemed a hold's end. It now waits until every live edge has accounted for a later time.
 
+**Three bugs of its own,** which an independent test found within ten minutes, and one older. Their stories now pass on real processes.
+
+| It showed | Cause | Fix |
+|---|---|---|
+| A source's own backlog withdrew its true silence, if its concentrator had been held at any time in the count | Any sample of a time that was made good counted, whenever it came | It counts only until its hold's end, by when it has been heard if it is the farm that kept it waiting |
+| False silences of a device with a slow clock, and of lines with no times | Their backlogs have no times in the hold, and the other sensors vouched for them | A turbine makes nothing good for a minute after its sensors' times have disagreed |
+| One of a connection that skips its polls | Another turbine's connection vouched for it | It goes by turbine. The others speak for one that has stopped only after 10 s and two rounds of messages |
+| One of each switch, just after a freeze. This was older | A switch is heard at its next restatement, and the hold ended before that | The hold of a gateway with switches lasts a second after it has caught up |
+
 **Cost.** A true silence waits for as long as its gateway takes to bring that time. While a gateway falls behind, each task of silence with a quiet key is reviewed again and again, as other tasks are for its late samples.
 With all edges stopped for 1.7 s at a time, a dead gateway's came 29 s later than with no holds. A silence can still be shown as provisional while its edge is frozen, or the farm has no quorum, and then be withdrawn.
 
-**Open.** Nothing is made good while all gateways are held, by an edge that a gateway has just turned to, or for a gateway whose samples are over 3 s apart. A silence then waits for the hold's end, and is lost if it ends first. Coverage lists that time.
+**Open.** Nothing is made good while all gateways are held, by an edge that a gateway has just turned to, or for a turbine whose samples are over 3 s apart, or whose times disagree. A silence then waits for the hold's end, and is lost if it ends first. Coverage lists that time.
 `TestKnownASilenceThatEndsWhileItsGatewayRoamsRings` is an expected failure.
+So is seed 731000186: a twin's only stream sends live samples first, which ends its hold, and its backlog comes too late to withdraw a false silence.
 
 **Not covered,** by reading. An edge that restarts before there is a quorum forgets the holds that it had not listed. The ledger keeps a gateway's last 256.
-A wait at the door by a gateway that no holding edge knows is no hold. Nor is one of a bridge's turbine that it has not yet sent to the edge at which it waits.
-Connections that share a token and a host pass for one gateway. So one that waits can put off another's silence, and one that keeps its samples can vouch for another that skips its polls.
+A wait at the door by a gateway that no holding edge knows is no hold. Nor is one of a sensor that it has not sent to the edge at which it waits, such as a switch that last changed before that edge's start.
+Connections that share a token and a host pass for one gateway. So one that waits can put off another's silence, and one that keeps its samples can vouch for another of the same turbine that skips its polls.
 
 **Tests.** The stories of `held_silence_test.go`, of which five failed before this second fix, `TestWhenAGatewayIsHeldBack`, `TestWhatAGatewayMakesGoodOfItsHold`, `TestASilenceWaitsOnlyForWhatIsNotMadeGood`,
 `TestWhoseSilenceAHoldPutsOff` and `TestAGatewayThatWaitsOutAFreezeWasHeldBackUnlessItHasLeft`.
@@ -81,7 +91,7 @@ The simulation's pause only holds a machine's network, so the freeze was played 
 
 **The check.** The simulation takes a listed hold only where a farm in trouble kept a gateway of the alert's own sensors waiting, or any in an overload (`mayBeHeld`).
 An independent reader found that it first added up all gateways' short waits, and then that it went by turbine. It now takes one gateway's short waits only while that falls further behind.
-A sample that was taken in such a time may count at its own time, and the seeds from 731,000,000 draw these stories, and fail a silence through which one waited.
-They found that a Sparkplug node, which opens each try with a live birth, cut its own hold short. It no longer does while its last message is not kept.
-In an overload, seed 731000140 has a late silence for a batch gateway that had yet to connect again when the edges' hold of all ended.
+A sample that was taken and sent in such a time may count at its own time, and the seeds from 731,000,000 draw these stories, and fail a silence through which one waited.
+Seed 731000186 showed that a Sparkplug node, which opens each try with a live birth, cut its own hold short. It no longer does while its last message is not kept.
+Seed 731000140 had, on one commit, a late and false silence after an overload, for a batch gateway whose sample waited 8 s. Its cause was not traced, and that check leaves overloads out, since they also delay what no edge has read.
 The test bed's check and the audit's still go by turbine, and take no short waits.

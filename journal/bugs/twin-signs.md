@@ -25,4 +25,4 @@ A leg is now no copy until it has got beyond its own latest time, and one that g
 **And that fix broke a third,** which an independent test found. A leg that sends its backlog newest first goes back too, so its older copies were heard.
 The question is whether a leg has been at a time before, and its latest time alone can't say. It now also remembers the pauses that it has skipped, and what it fills in there is a copy in any order.
 Before a process's first time, a backlog goes on falling, and a clock jumps back once. `TestALegThatSendsItsBacklogNewestFirstShowsNoLife` failed before, and both finders' stories pass on real processes.
-A step back into a pause of both legs, which a third process has filled, would be unheard for that pause's length. That was read, and not tried.
+An independent test then had the only living leg step back into its own pause, and pass for copies. A leg that keeps one lag goes at a clock's pace, so it now fills no pause: `TestALegThatStepsBackIntoItsOwnPauseIsHeard`. Its first sign after the step is still unheard.
