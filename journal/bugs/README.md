@@ -10,6 +10,8 @@ With "No wrong answer", what is left concerns only tests, cost or reach. Open on
 | [seed-70053018](seed-70053018.md) | a step back within a blackout's backlog is `farm_down` for a while | Open |
 | [seed-73053007](seed-73053007.md) | a record's revision waits a minute after an admin's offset | Open |
 | [seed-243707](seed-243707.md) | an alert comes 0.6 s late, with one disk full and another put back | Open |
+| [seed-87803011](seed-87803011.md) | a twin's resend counts twice in a rounded second of nine samples | Mended in part |
+| [seed-63100032](seed-63100032.md) | an alert is late if a clock steps back as an edge restarts | Mended in part |
 | [twin-dated](twin-dated.md) | a twin's backlog is dated in full, though no clock is wrong | Mended in part |
 | [slow-hq-failover](slow-hq-failover.md) | pictures took 8 s when one of headquarters' machines failed | Open |
 | [sign-late](sign-late.md) | a late sign of life dates a silence up to 1 s late | Mended in part |
@@ -35,7 +37,6 @@ With "No wrong answer", what is left concerns only tests, cost or reach. Open on
 | [seed-78053001](seed-78053001.md) | the check took a new linked snapshot's cut for one that was left open | The check was wrong |
 | [summit-3](summit-3.md) | after an outage, one rule's flood makes another's lone alerts late at headquarters | Mended |
 | [seed-86053018](seed-86053018.md) | a Go client that starts beside a lone edge keeps its wrong clock | Mended |
-| [seed-87803011](seed-87803011.md) | a twin's resend counts twice in a rounded second of nine samples | Mended |
 | [fast-signs](fast-signs.md) | a slightly fast clock makes a gateway's switches silent for good | Mended |
 | [lone-disk](lone-disk.md) | what only one edge had of a lost quorum passes for kept, and then for a silence | Mended |
 | [hang-ups-vouch](hang-ups-vouch.md) | a Modbus switch keeps its value for 3 s after its device has gone | Mended |
@@ -94,7 +95,6 @@ With "No wrong answer", what is left concerns only tests, cost or reach. Open on
 | [lone-marks](lone-marks.md) | what a cut-off edge misses is a gap in values that the others read | Mended in part |
 | [fast-polls](fast-polls.md) | an edge whose clock steps dates Modbus polls by it, and raises a false alert | Mended in part |
 | [rounded-overtaken](rounded-overtaken.md) | the rest of a rounded second leaves no hole if the next overtakes it | Mended |
-| [seed-63100032](seed-63100032.md) | an alert is late if a clock steps back as an edge restarts | Mended |
 | [seed-911437009](seed-911437009.md) | a fast clock's leap in a backlog is called a silence for a while | Mended |
 | [fleet-1](fleet-1.md) | a farm that is catching up passes its work from edge to edge | Mended |
 | [depot-3](depot-3.md) | after a link's outage, the separate ends of a storm's alerts shared one message | Mended |

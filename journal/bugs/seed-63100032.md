@@ -15,4 +15,6 @@ But the cut delays the deciding message until 28.5 s. The watch has the step at 
 **The rest,** from printing each check of the watch. The wait did not begin again. The two flushes were 2 s apart, and the first had come on a new connection, a moment later than the second. So their lag had held for just under 2 s, and the step waited for one more flush.
 Flushes of 0.5, 1 and 2 s all land on that bound, so it is now 1.95 s. The alert then came by 27.5 s in each of four orders, where it had taken until 28.5 s in three of six. A first message that is over 50 ms later still costs a flush.
 
-**Test.** `TestAStepBackShowsByItsThirdFlushThoughTheFirstIsALittleLate`. Seed 92000517 was not traced further.
+**Test.** `TestAStepBackShowsByItsThirdFlushThoughTheFirstIsALittleLate`.
+
+**Left.** Seed 92000517 is still 47 ms late, and is the expected failure. Its last wait was not traced.

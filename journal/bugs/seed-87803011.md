@@ -10,4 +10,7 @@
 
 **What failed.** To follow a resend from message to message. The seed's ended in a message that went on with new samples, and that is also the input of a value that returns.
 
-**Test.** Three more cases of `TestTheRateTellsCopiesFromReturnsInARoundedTime`, of which two failed before. The seed takes minutes, so CI doesn't play it.
+**Test.** Three more cases of `TestTheRateTellsCopiesFromReturnsInARoundedTime`, of which two failed before. The seed has no sample twice any more.
+
+**Left.** It still fails, and is the expected failure: in the first second after another turbine's reboot, samples of one stamp are out of order. That gateway's clock is half a second off, so its rounded stamps are no whole seconds.
+By reading, a birth there came out of turn, and no message had the three samples that would show that (`birthsOutOfTurn`). That was not traced.
