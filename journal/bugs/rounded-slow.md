@@ -53,7 +53,7 @@ To find a twin's copies when they are read was not built either: a feed may have
 **Wrong guesses.** Dating's step was blamed for 87500009, where dating marked nothing. The order of arrival was blamed for the values of 87500008. `newChecker` was blamed for the silences.
 To spread a second's samples over it would let all else treat them as exact. That was not built: a sample's place depends on which are copies, and so would move as a second fills.
 
-**The limit.** The count proves nothing in a second that lacks samples, so a copy out of turn is kept there, unless its message shows that it begins the second. In one with more than the rate allows, a return can pass for a copy: if it is another edge's first sample, or two values return in a row.
+**The limit.** The count proves nothing in a second that lacks samples, so a copy out of turn is kept there, unless its message shows that it begins the second, or it lacks [only one](seed-87803011.md). In one with more than the rate allows, a return can pass for a copy: if it is another edge's first sample, or two values return in a row.
 Records list each such second, and say that an equal sample is there once. A whole message that repeats the latest samples is a resend, as on any gateway.
 
 **Keeping both in an overfull second** was weighed again, and not built. An edge that a gateway has left delivers its old message late, which is that very input. So one frozen edge would double samples, to spare a return that needs a sensor above its rate and a change of edge at once.

@@ -12,3 +12,5 @@ One void for each run was worked out too, and not built. A read between the two 
 A later look that reaches back there would take its samples for the originals of their copies, which once [missed an alert](../dating.md#what-failed). That is worse than a revision.
 
 The seed passed in orders 0 to 5 just before 0.7.0, with no fix made for it.
+
+To have readers count only the voided samples' own times as moved was dropped on paper too. A void names its entries, and not their times, so a read that lacks one can't tell whether it lay elsewhere or is out of reach.

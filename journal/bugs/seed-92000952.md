@@ -10,3 +10,5 @@ The flush at 65 s begins at 50.12 s again, so it can only join the first run. Th
 [seed-87000011](seed-87000011.md) mended a like mistake among the joints, which never see these two pieces apart.
 
 **Open.** Keeping the two pieces apart in the watch would bring the look at 65 s, which is still 1 s late: the alert is due within the shuffled flush, where a step has no first answer. So that was not built. The seed is its test.
+
+It passed in order 0 shortly before 0.7.0, with no fix made for it.

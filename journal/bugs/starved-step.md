@@ -22,3 +22,5 @@ So the bug is older than that work. The latest came at 86.6 s, on f1944a03.
 In order 42 the watch called for the deciding look at 70.5 s, already after the alert was due. A second's rest and the wait for a tick added 1.1 s, and that wait is now gone.
 
 **Open.** The seed still fails in 2 orders of 6. The expected failure plays order 5. Any change to the engine can move it.
+
+Order 5 passed shortly before 0.7.0, with no fix made for it. No other order was tried then.
