@@ -75,7 +75,7 @@ func (n *bridged) play(step string, first int) {
 		n.die(own.session)
 		own.session = nil
 	case "loses its edge":
-		births, _ := series.Births(n.farm.Entries(1), oneSwitch)
+		births := series.LooseEndsIn(n.farm.Entries(1), oneSwitch, 0).Births
 		for _, birth := range births {
 			if birth.Taker == own.taker {
 				n.farm.AddNotice(1, stopCommand, birth.Doubt(sample.Now()))

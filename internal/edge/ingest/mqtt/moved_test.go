@@ -176,7 +176,7 @@ func TestABirthVoidsADoubtThatItsEdgeHasNotSeen(t *testing.T) {
 		b.connectAsNode()
 		b.relay("NBIRTH", 0, false)
 		time.Sleep(time.Minute)
-		births, _ := series.Births(b.farm.Entries(1), series.Shape{Kind: stopCommand, Sensors: 1, OnChange: true})
+		births := series.LooseEndsIn(b.farm.Entries(1), series.Shape{Kind: stopCommand, Sensors: 1, OnChange: true}, 0).Births
 		dropped := sample.Now()
 		time.Sleep(2 * time.Second)
 		b.farm.Rejoins.Add(1)

@@ -191,7 +191,7 @@ func (b *bench) expectBound() {
 	b.Helper()
 	next := sample.Now() - sample.Now()%sample.Second + sample.Second
 	carry := inForceNow(b.farm.Entries(1))
-	if births, _ := series.Births(carry, oneSwitch); len(births) != 1 || len(series.Read(carry, oneSwitch, sample.Span{From: next - 1, To: next}, false).Holes) > 0 {
+	if births := series.LooseEndsIn(carry, oneSwitch, 0).Births; len(births) != 1 || len(series.Read(carry, oneSwitch, sample.Span{From: next - 1, To: next}, false).Holes) > 0 {
 		b.Errorf("a carry has %d connections, or a hole", len(births))
 	}
 	b.loseEdge()

@@ -15,7 +15,7 @@ import (
 
 // loseEdge logs what a primary does once the session's edge has gone.
 func (b *bench) loseEdge() {
-	births, _ := series.Births(b.farm.Entries(1), series.Shape{Kind: stopCommand, Sensors: 1, OnChange: true})
+	births := series.LooseEndsIn(b.farm.Entries(1), series.Shape{Kind: stopCommand, Sensors: 1, OnChange: true}, 0).Births
 	for _, birth := range births {
 		b.farm.AddNotice(1, stopCommand, birth.Doubt(sample.Now()))
 	}
@@ -172,7 +172,7 @@ func TestAValueThatWasVouchedForAgainIsUnknownOnceItsEdgeHasGone(t *testing.T) {
 func TestAGoodbyeEndsTheDoubtAboutItsOwnEdge(t *testing.T) {
 	for _, doubtedAfter := range []sample.Time{0, 10 * sample.Second} {
 		onlineWithWill(t, func(b *bench) {
-			births, _ := series.Births(b.farm.Entries(1), series.Shape{Kind: stopCommand, Sensors: 1, OnChange: true})
+			births := series.LooseEndsIn(b.farm.Entries(1), series.Shape{Kind: stopCommand, Sensors: 1, OnChange: true}, 0).Births
 			b.farm.AddNotice(1, stopCommand, births[0].Doubt(sample.Now()+doubtedAfter))
 			b.sayGoodbye()
 			if !b.knownAt(sample.Now() + sample.Minute) {
