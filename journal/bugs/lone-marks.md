@@ -16,7 +16,7 @@ A loss stands if the value before it is one that only this edge saw, since nobod
 
 **That left two kinds,** which an independent test found as gaps of up to 1 s after freezes.
 
-- Only the edge's process knew which marks to take back, so they stood if it restarted first. A source stage now takes back any such mark as it reads it, if a connection has missed no change since, and the value before it is not that edge's alone (`series/lone.go`).
+- Only the edge's process knew which marks to take back, so they stood if it restarted first. A source stage now takes back any such mark as it reads it, if a connection has missed no change since, and has got past its end, and the value before it is not that edge's alone (`series/lone.go`).
 - A poll that the others missed of any sensor counted as one of every switch, and a busy edge misses some at 10 Hz. A status now also has the times in which no change was missed. 0.6.0 passes over those.
 
 **What is left.** A mark stands if its edge restarts, and each other connection has missed a change or ended since. It also stands if nobody has vouched again by the time that the farm first reads it.

@@ -59,3 +59,6 @@ func (s *Sensor) isOwnEnd(doubt *Notice) bool {
 	affirm := s.lastAffirm(doubt.Time)
 	return affirm != nil && affirm.Entry.Taker == doubt.Entry.Taker && doubt.isOf(affirm.Gateway, affirm.Time)
 }
+
+// AffirmedAfter returns the time of the first Affirm after some time, or sample.Forever.
+func (s *Sensor) AffirmedAfter(t sample.Time) sample.Time { return s.affirms.first(t + 1) }

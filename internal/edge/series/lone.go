@@ -66,8 +66,14 @@ func (s *sensor) valueOf(isAmong func(taker uint64) bool, change *logged, next, 
 	return newest
 }
 
+// Retraction takes back a mark. It is due if another connection has missed nothing from its time Until the mark's end.
+type Retraction struct {
+	Reading
+	Until sample.Time
+}
+
 // retractions returns those for the marks of edges that read a turbine. A mark stands if it may follow a value that only its own process saw.
-func (g *group) retractions(sensor int, whole sample.Time) (list []Reading) {
+func (g *group) retractions(sensor int, whole sample.Time) (list []Retraction) {
 	s := &g.sensors[sensor]
 	if !slices.ContainsFunc(s.kept, func(l logged) bool { return l.Session != 0 }) {
 		return nil
@@ -82,7 +88,7 @@ func (g *group) retractions(sensor int, whole sample.Time) (list []Reading) {
 		}
 		change := &s.kept[at-1]
 		if theirs := s.valueOf(func(other uint64) bool { return other != n.Entry.Taker }, change, next, whole); theirs != nil && theirs.agrees(&change.Reading) {
-			list = append(list, loggedOf(&n, sensor).Reading)
+			list = append(list, Retraction{loggedOf(&n, sensor).Reading, s.value.AffirmedAfter(n.Time)})
 		}
 	}
 	return list

@@ -19,10 +19,9 @@ type Birth struct {
 // LooseEnds is what processes may have left unsaid of a group's values.
 type LooseEnds struct {
 	// Births has those that no carry has seen end.
-	Births []Birth
-	Lone   []Lone
-	// Retractions are due if another connection has missed nothing since their times.
-	Retractions []Reading
+	Births      []Birth
+	Lone        []Lone
+	Retractions []Retraction
 	// Carried is the time of the last carry, or zero.
 	Carried sample.Time
 }

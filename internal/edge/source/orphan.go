@@ -71,8 +71,8 @@ func (c *channel) findOrphans(ctx context.Context, had []log.Entry, from sample.
 	var ends series.LooseEnds
 	sched.Do(ctx, func() { ends = series.LooseEndsIn(had, c.shape, from) })
 	for _, r := range ends.Retractions { // A mark's own process takes it back too, unless it ends first.
-		if isRead, _ := c.orphaned(&r); isRead {
-			found.doubts = append(found.doubts, r)
+		if isRead, _ := c.orphaned(&r.Reading, r.Until); isRead {
+			found.doubts = append(found.doubts, r.Reading)
 		}
 	}
 	if found.carried = ends.Carried; len(ends.Births)+len(ends.Lone) == 0 {
@@ -110,11 +110,11 @@ func (c *channel) findOrphans(ctx context.Context, had []log.Entry, from sample.
 }
 
 // orphaned is Options.Orphaned, for a notice's gateway and time.
-func (c *channel) orphaned(notice *series.Reading) (isRead, mayVouch bool) {
+func (c *channel) orphaned(notice *series.Reading, until sample.Time) (isRead, mayVouch bool) {
 	if c.Orphaned == nil {
 		return false, false
 	}
-	return c.Orphaned(c.group, notice.Gateway, notice.Time)
+	return c.Orphaned(c.group, notice.Gateway, notice.Time, until)
 }
 
 // endLone takes a value that its process no longer reads.
@@ -126,14 +126,14 @@ func (c *channel) endLone(found *orphans, l *series.Lone, alive sample.Time) {
 		c.takers.changed.Store(true)
 	default:
 		found.doubts = append(found.doubts, loss)
-		c.orphaned(&loss)
+		c.orphaned(&loss, 0)
 	}
 }
 
 // endOrphan takes a birth whose process was alive at some time, and has gone.
 func (c *channel) endOrphan(found *orphans, b *series.Birth, alive sample.Time) {
 	doubt := b.Doubt(alive)
-	isRead, mayVouch := c.orphaned(&doubt)
+	isRead, mayVouch := c.orphaned(&doubt, 0)
 	switch isReplaced := b.Replaced != sample.Forever; {
 	case !isRead || b.EndsAlone || !isReplaced && !mayVouch:
 		found.doubts = append(found.doubts, doubt)

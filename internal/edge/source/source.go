@@ -49,8 +49,8 @@ type Options struct {
 	// LoggedThrough, if set, gives the time up to which those connections have passed on all that they heard.
 	LoggedThrough func() sample.Time
 	// Orphaned, if set, is told that a process which vouched for a gateway's values has ended at some time.
-	// It reports whether one of those connections has missed nothing of them since, and whether that may be about to vouch.
-	Orphaned func(g sample.Group, gateway uint32, at sample.Time) (isRead, mayVouch bool)
+	// It reports whether one of those connections has missed nothing of them since and has got as far as another time, and whether that may be about to vouch.
+	Orphaned func(g sample.Group, gateway uint32, at, until sample.Time) (isRead, mayVouch bool)
 	// Lull, if set, says what this edge's readers of a group can do without, until they call EndLull. It must be quick.
 	Lull func(sample.Group) series.Lull
 }

@@ -21,6 +21,7 @@ var heldBack = map[string]string{
 	"edge/keep.bypassRequest.":            "it is only the request of KeepBypass, whose entries are logged as any copy is",
 	"edge/ingest/direct.Status.Behind ":   "it is not stored, and 0.6.0 passes over the key, and copies a late writer's samples as it always has",
 	"edge/ingest/direct.Status.Vouching ": "it is not stored, and 0.6.0 passes over the key, and hangs up as soon as it always has",
+	"edge/ingest/direct.Status.Taken ":    "it only goes with Status.Watched",
 	"edge/ingest/direct.Status.Watched ":  "it is not stored, and 0.6.0 passes over the key, and marks what it has missed as it always has",
 	"edge/presence.Status.Lone ":          "it is not stored, and a leader of 0.6.0 passes over the key, and does without a slow edge as it always has",
 	"snapshot/records.Rehearsal.Records ": "it is not stored, and 0.6.0 passes over the key, and counts each time that the test is met",

@@ -8,7 +8,7 @@ import (
 // An edge that the farm has dropped may vouch for values unheard, and then die. The farm doubts those from its end, whenever it finds that out.
 
 // Orphaned is source.Options.Orphaned. It has the writer vouch again.
-func (all *Readers) Orphaned(g sample.Group, of uint32, at sample.Time) (isRead, mayVouch bool) {
+func (all *Readers) Orphaned(g sample.Group, of uint32, at, until sample.Time) (isRead, mayVouch bool) {
 	id, isDevices := all.deviceOf(g)
 	if !isDevices || !all.HasDevices() || of != field.GatewayOf(id.Protocol, gateway) {
 		return false, false
@@ -30,7 +30,7 @@ func (all *Readers) Orphaned(g sample.Group, of uint32, at sample.Time) (isRead,
 		// Its spans go by another clock, so only their length counts.
 		if s.Live && len(s.Unread) == 0 && len(s.Watched) > 0 {
 			last := s.Watched[len(s.Watched)-1]
-			isRead = isRead || last.To >= s.Through && last.Len() >= now-at+sample.Second
+			isRead = isRead || last.To >= s.Through && s.Taken+1 >= until && last.Len() >= now-at+sample.Second
 		}
 		if s.Live {
 			vouched = max(vouched, s.Vouched)

@@ -93,9 +93,9 @@ type reader struct {
 	awaitsWhole    bool   // The last takeover was at a part, and has vouched for nothing.
 	takeovers      int    // Those that have begun, and whose writes have yet to end.
 	// These are as in a Status. Only run changes vouched and unread.
-	read, kept, watched                  sample.Spans
-	unread                               Set
-	vouched, unsettled, through, secured sample.Time
+	read, kept, watched                         sample.Spans
+	unread                                      Set
+	vouched, unsettled, through, taken, secured sample.Time
 }
 
 func newReader(ctx context.Context, all *Readers, d *Device) *reader {
@@ -143,7 +143,7 @@ func (r *reader) status() Status {
 	s.Read, s.Kept, s.Unread, s.Through = slices.Clone(r.read), slices.Clone(r.kept), []byte(r.unread), r.through
 	s.Vouching = r.hasChanges && r.share != "" && (!r.whole || r.awaitsWhole || r.takeovers > 0)
 	s.Behind = s.Behind || s.Live && r.isAtGate.Load()
-	s.Watched, s.Secured, s.UnreadBefore = slices.Clone(r.watched), r.secured, r.earlier.unreadBefore(r.unread)
+	s.Watched, s.Taken, s.Secured, s.UnreadBefore = slices.Clone(r.watched), r.taken, r.secured, r.earlier.unreadBefore(r.unread)
 	return s
 }
 
@@ -253,7 +253,7 @@ func (r *reader) take(ctx context.Context, m *held) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	r.noteWatched(m)
-	r.read, r.through = r.with(r.read, m), m.completes()
+	r.read, r.through, r.taken = r.with(r.read, m), m.completes(), r.completed
 }
 
 // standbyShare is for one that is not writing. If it has had to copy while it hears no writer, that may have ended, and the values with it.

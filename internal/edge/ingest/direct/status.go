@@ -31,6 +31,8 @@ type Status struct {
 	Watched sample.Spans `cbor:",omitempty"`
 	// Through is the end of its last message's span.
 	Through sample.Time `cbor:",omitempty"`
+	// Taken is when its last whole message came, by its edge's clock. Release 0.6.0 gives none.
+	Taken sample.Time `cbor:",omitempty"`
 	// Secured is how far all that it has read is on two disks, whoever has written it.
 	Secured sample.Time `cbor:",omitempty"`
 	// Digest is that of the device's sensors, as its catalogue has them. Release 0.4.0 gives none.
