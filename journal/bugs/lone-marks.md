@@ -20,6 +20,7 @@ A loss stands if the value before it is one that only this edge saw, since nobod
 - A poll that the others missed of any sensor counted as one of every switch, and a busy edge misses some at 10 Hz. A status now also has the times in which no change was missed. 0.6.0 passes over those.
 
 **What is left.** A mark stands if its edge restarts, and each other connection has missed a change or ended since. It also stands if nobody has vouched again by the time that the farm first reads it.
+The finder's script of freezes in a row left 5 to 12 of 12 switches with gaps. It then left none on quiet cores, and one of 0.1 s on busy ones, which was not traced. That of single freezes passes.
 A record may list marks for a moment before they are taken back.
 
 **Tests.** `TestWhatOnlyAnEdgeThatIsCutOffMissesIsNoGap`, `TestWhatACutOffEdgeMissedBeforeItsRestartIsNoGap`, `TestAValueOutlastsAPollThatTheStandbyMadeThoughItMissedOthers` and `TestAPulseThatOnlyAnEdgeThatIsCutOffSawDoesNotHoldThroughWhatItMisses`.
