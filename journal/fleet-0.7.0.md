@@ -51,3 +51,18 @@ The check lacked the generators' logs, so it knew of no acknowledgement. Power c
 | Last alert from before the blackout, s | 14.6 | 8.5 |
 
 The seeds and commits differ, and the machines' clocks were up to 0.06 s apart. Most of the lateness seems to have been the host's. The fleet itself has not run.
+
+## One farm again
+
+Seed 81401 played twice at full size with `--as-site`, on 16 cores of the shared machine.
+
+| Engine | The host withheld | Result |
+|---|--:|---|
+| 901abdab | 32% | **It collapsed at the blackout.** The edges got 5 to 6 cores for the 90 s after their return. No record was completed in the next 480 s, though by the end they had 13 cores. It was stopped there. Sifting resends took 21% of their time, counting sensors for health 10%, and doubts in the ledger 8% |
+| 553db2ed | Almost none | **No violation,** in 18,593 alerts and 136 M samples. The gateways had caught up 8.1 s after the blackout, and its last alert came after 9.5 s |
+
+The second has the later work on [stage-1](bugs/stage-1.md), so the two runs don't tell its gain from the host's part. The first is [K45](bugs/K45.md). Its last two costs were cut afterwards.
+
+## The fleet
+
+One farm is clean, so **the question** at the top stands: are 14 clean on separate machines? And with 200 farms, do those of a host that is starved for part of the run come back, which they [did not in 0.6.0](two-hundred-farms.md#the-farms-that-fell-behind)?
