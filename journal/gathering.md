@@ -44,6 +44,17 @@ In three runs of each by turns, that whole story took 11.5 to 11.8 processor-sec
 `fleet-faults --farms 1 --as-site` (seed 81401) ran on 16 cores before these changes. For 100 s after its blackout each edge got 0.6 cores, where a calm one had used 0.4. The host withheld a third of the whole run.
 The farm then had 1.3 cores an edge for two minutes, with two more faults, and completed no record in the 500 s that it was watched. A late profile had 21% in sifting resends, 12% in reading parts whole, and 8% in dating, besides changes 7 and 8. Those overlap.
 
+With changes 1 to 6 and next to nothing withheld, the same story came back in about 20 s. That says nothing of those changes.
+
+A smaller try, with all of them, had 15 turbines on three edges, each with 0.13 cores for 90 s after an outage of 20 s. Half of the gateways had caught up 7 s after that, and the slowest after about 60 s. It did not collapse, and was not checked.
+
+## A run that was checked
+
+`stages --small` (seed 3) ran to its end with all these changes. All 834 records were complete, with no violation.
+
+So the ten complaints of [fleet-0.7.0](fleet-0.7.0.md), that a record doesn't say whose its numbers are, did not show, and are still untraced. That check read unfinished records, and their samples later.
+It excuses a stream that came in between only if one open gap had all of it. After a blackout it may have had two, with different reasons. That is a guess from reading the check.
+
 ## Costs
 
 - A backlog's alert may wait up to 30 s more if none of its late values lies outside the limits, as when a mean also takes in samples that came on time. On a full edge it waits for all other reviews.
@@ -63,4 +74,5 @@ The farm then had 1.3 cores an edge for two minutes, with two more faults, and c
 - **Each owner reads its warm-up and the outage again.** To end that, a task's state must be kept at earlier times, and handed on. That is also what [count-3](bugs/count-3.md) and [K58](bugs/K58.md) need.
 - **A review that goes on** as its backlog comes would need no glimpse. But it must give its findings before it has ended, and the front shares those. It was not built.
 - **Each report adds slivers to the cuts,** one for each want and lane: 3,500 wants with 14 turbines. The ledger, the pins and the uplink go through them all. To join them changes what the ledger decides, and has pieces checked again.
+- **Sifting takes 5 to 8% while a gateway sends its backlog beside live samples.** Only backlogs that the farm has yet to read are listed unsifted. To list these so too would have switches' rules reviewed up to the present, and was not tried.
 - **Each report that changes a doubt goes through all alerts.** That is the largest part of applying the ledger.

@@ -27,3 +27,6 @@ Each is one run. The earlier guess that the copy's time made no difference came 
 **The script was wrong too.** It counted an alert as not raised if it was dated over 0.3 s after its heat began, though no edge had polled until then. For Modbus, and only during the fault, it now wants the alert at the first hot poll that the farm has. All six such alerts of the last run were right.
 
 **Tests.** `TestAPollThatOnlyTheStandbyMadeComesWhileTheFarmWaitsForIt` and `TestAnotherEdgesPollIsLateOnlyBehindTheFrontierAndNeedsNoSifting`. `known/cases/found/readers_feed_on_themselves.py`, with `wiring=modbus`, fails only on crowded cores.
+
+**A later try** on two cores came back, with 14 of 14 alerts on time. So the state that stays overloaded still has no profile.
+In the calm one, 24% went on reading polls as a group, of which a third was for each sensor's pace after its last poll. To chain polls needs their caveats and their rivals in the chain too, and was not built.
