@@ -57,7 +57,8 @@ It excuses a stream that came in between only if one open gap had all of it. Aft
 
 ## Costs
 
-- A backlog's alert may wait up to 30 s more if none of its late values lies outside the limits, as when a mean also takes in samples that came on time. On a full edge it waits for all other reviews.
+- A backlog's alert may wait up to 30 s more if none of its late values lies outside the limits, and no review has yet read one that does. On a full edge it waits for all other reviews.
+  A backlog's first part is not gathered, so its review reads the samples beside it: `TestAnAlertThatRestsOnSamplesFromBeforeABacklogDoesNotWaitForItsEnd`. One that comes in no order may still wait.
 - A late entry is decoded once more if no frontier is parked for it.
 - On an edge that is far behind, health's count of sensors may be 15 s old.
 - With 1,000 jobs or more on the link, a pull begins up to 25 ms later.

@@ -129,3 +129,15 @@ func TestARuleAcrossTurbinesDoesNotReviewABacklogLast(t *testing.T) {
 		})
 	}
 }
+
+// The mean stays above its limit for 22 s of the backlog, though all those samples lie inside.
+func TestAnAlertThatRestsOnSamplesFromBeforeABacklogDoesNotWaitForItsEnd(t *testing.T) {
+	story(t, "read nacelle temp | rolling mean 1 min | alert if above 70 for 40s", func(f *farm) {
+		f.heatUp(2, 40, outageFrom)
+		f.beginOutage()
+		before := len(f.alerts())
+		if f.sendSlowly(outageFrom, 125, 20, true); before != 0 || len(f.alerts()) != 1 {
+			t.Errorf("it had %d alerts, and has %d", before, len(f.alerts()))
+		}
+	})
+}
