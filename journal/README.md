@@ -152,6 +152,7 @@ Release 0.1.0 kept samples in memory, and never judged a span twice. These say w
 | [changed-checks-of-0.7.0](changed-checks-of-0.7.0.md) | Is each check that 0.7.0 changes as strict as before? |
 | [promises-of-0.7.0](promises-of-0.7.0.md) | Which promises that 0.6.0 weakened are restored, and where does the manual still contradict itself? |
 | [checks-of-0.7.0](checks-of-0.7.0.md) | What did the checks show after those fixes, what do they cost, and what is left? |
+| [sweep-of-0.7.0](sweep-of-0.7.0.md) | Which new seeds failed on the way to that release, and why do its recorded answers differ? |
 | [bugs](bugs/README.md) | Who found each bug, what caused it, and how was it mended? |
 | [falling-behind](falling-behind.md) | Why did a farm wired as real ones are never catch up? |
 | [release-0.3.0](release-0.3.0.md) | What did that release change, in full? |

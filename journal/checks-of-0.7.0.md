@@ -16,7 +16,7 @@ All ran on a 32-core virtual machine, beside other work, unless they say otherwi
 The record is of 6faf387b, so it is two releases' changes away. [Order alone](quick-tier.md#the-answers) changed 24 seeds of a record of two orders.
 Seventeen first differ in an alert's time or presence, eight in its marks, seven in raw samples, five in derived ones and seven in gaps.
 The five have more derived samples, and no longer say `cause_missing`. Most of the gaps move by under half a second, but seed 7's change from `source_silent` to `sequence_gap`.
-**The differences were skimmed, and not traced.** So the file has not been written anew.
+The differences were only skimmed then. [They have since been read](sweep-of-0.7.0.md#the-recorded-answers).
 
 ## What new tests found
 

@@ -6,10 +6,14 @@ With "No wrong answer", what is left concerns only tests, cost or reach. Open on
 
 | Bug | What goes wrong | State |
 |---|---|---|
+| [seed-71000022](seed-71000022.md) | starved edges send a window's end again after its acknowledgement | Open |
+| [seed-911053022](seed-911053022.md) | the start of a moved backlog is `source_silent` in one revision | Open |
+| [seed-73053020](seed-73053020.md) | after an admin's offset, one revision has samples at both their times | Open |
 | [summit-2](summit-2.md) | late samples for a forgotten alert leave its record partial | Open |
 | [seed-70053018](seed-70053018.md) | a step back within a blackout's backlog is `farm_down` for a while | Open |
 | [seed-73053007](seed-73053007.md) | a record's revision waits a minute after an admin's offset | Open |
 | [seed-243707](seed-243707.md) | an alert comes 0.6 s late, with one disk full and another put back | Open |
+| [seed-978437100](seed-978437100.md) | near a long backlog's end, a gap changes to `not_arrived` | Mended in part |
 | [seed-87803011](seed-87803011.md) | a twin's resend counts twice in a rounded second of nine samples | Mended in part |
 | [seed-63100032](seed-63100032.md) | an alert is late if a clock steps back as an edge restarts | Mended in part |
 | [twin-dated](twin-dated.md) | a twin's backlog is dated in full, though no clock is wrong | Mended in part |
@@ -42,7 +46,6 @@ With "No wrong answer", what is left concerns only tests, cost or reach. Open on
 | [hang-ups-vouch](hang-ups-vouch.md) | a Modbus switch keeps its value for 3 s after its device has gone | Mended |
 | [lone-pulse](lone-pulse.md) | a switch keeps a pulse that only a cut-off edge saw, if that edge then dies | Mended |
 | [seed-927437009](seed-927437009.md) | a record keeps a steady value's sample that a late change has taken back | Mended |
-| [seed-978437100](seed-978437100.md) | near a long backlog's end, a gap changes to `not_arrived` | Mended |
 | [seed-978053004](seed-978053004.md) | a silence across an import names input that it never lacked | Mended |
 | [seed-94053003](seed-94053003.md) | a complete record lacks a slow sensor's last sample for a second | Mended |
 | [seed-94053005](seed-94053005.md) | a slow sensor's records stay `not_dated` for minutes after a backlog | Mended |

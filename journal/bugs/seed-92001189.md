@@ -11,3 +11,5 @@ A batch gateway's alert of 52.1 s is due by 69.5 s, and is shown between 72.0 an
 The starved primary had lengthened its patience, and gave the fourth edge up at 67.9 s, 1.5 s after its power failed. The alert was raised at 70.5 s.
 
 **Open.** A hole that lies far behind later samples need not wait for gateways to find their way. That was not built, since it changes when every rule goes on without input. The seed is its test.
+
+At 712dcdad it passed in orders 2 to 12, with nothing mended for it.

@@ -17,3 +17,5 @@ A first try went by the arrivals that were settled. In the second seed, live mes
 
 - It called a switch's `connection_lost` of 1 ms groundless. That ran from a bridged node's last message to its rebirth, as the manual says it does. The check now knows of those births.
 - The story ends 5.5 minutes after the last fault, though the backlog takes most of that. In one order, a revision that was waiting out its doubled pause came 2 s too late, and the seed failed as `lost`. Played on, that record was right. The limit was left alone, so the seed is not among those that CI plays.
+
+**What is left.** An independent reader saw the first seed fail with `-order 2` at 7b5fac08. Revision 3 calls 1.3 s `not_dated`, though no stamps had gone back from there. That was not traced, and is the expected failure.

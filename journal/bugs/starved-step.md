@@ -24,3 +24,5 @@ In order 42 the watch called for the deciding look at 70.5 s, already after the 
 **Open.** The seed still fails in 2 orders of 6. The expected failure plays order 5. Any change to the engine can move it.
 
 Order 5 passed shortly before 0.7.0, with no fix made for it. No other order was tried then.
+
+At 712dcdad it was late in 4 orders of 20, by 6 s in order 10, which the expected failure now plays. No fix was tried. CI plays the seed in order 0, so about one change in five to the engine turns it red.
