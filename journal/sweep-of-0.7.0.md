@@ -27,7 +27,7 @@ Seeds that nobody had played were spread evenly over 36 parts of the ranges, and
 ## The recorded answers
 
 The record was of 6faf387b. With the fixes up to seed-978437100's first, all 300 seeds passed their checks in order 0, and 57 had other answers.
-The 45 that first differ in an alert or its raw samples were played in three more orders. In 18, each such difference comes and goes with the order. The other 27, and the 12 that differ only in derived samples or gaps, were sorted by kind, and at least one of each kind was read against its script.
+The 45 that first differ in an alert or its raw samples were played in three more orders. In 18, each such difference comes and goes with the order. The other 27, and the 12 that differ only in derived samples or gaps, were sorted by kind, and at least one of each kind but the derived samples was read against its script.
 
 | Kind | Seeds | Why |
 |---|---|---|
@@ -39,6 +39,6 @@ The 45 that first differ in an alert or its raw samples were played in three mor
 | What was kept around a blackout | 1000096, 71000036, 71000050 | Which unacknowledged samples reached a disk. One of those raises an alert |
 | `unverified` comes or goes | 1000050, 1000094, 1000118, 24000010, 71000003, 71000023 | The two that were read have it on samples that waited seconds, for a flush and a blackout or in an outage. The checks forbid it on one that came in time |
 | More derived samples, and no `cause_missing` | 4, 14, 200005, 24000007, 71000020 | Beside a source's own gap, the rule had no more than the record has. The checks hold each to the independent arithmetic |
-| Other gaps | 7, 1001, 200008, 1000029, 1000084, 71000012, 71000026 | In seed 7 a source's loss across a window's end is now `sequence_gap`, which is true. Two have a budget of zero. In the rest, the border of `farm_down` moves by up to 0.3 s |
+| Other gaps | 7, 1001, 200008, 1000029, 1000084, 71000012, 71000026 | In seed 7 a source's loss across a window's end is now `sequence_gap`, which is true. Two have a budget of zero. In the rest, the border of `farm_down` moves by about 0.3 s or less |
 
 **None was found to be a wrong answer.** The further orders did fail twice: [71000022](bugs/seed-71000022.md), and 1000003, whose last record called 7 s `not_dated` in order 1. That was not traced, and passes in that order on later code. Seed 1010 is still late in some orders.
