@@ -1210,7 +1210,7 @@ With "No wrong answer", what is left concerns only tests, cost or reach. Open on
 | [second-title](second-title.md) | another turbine's export, joined on with no header, was taken for the first's | Mended |
 | [keeper-1](keeper-1.md) | a lone HQ whose disk was filled to the last byte paged nobody | Mended |
 | [keeper-2](keeper-2.md) | Windows-1252 was read only at a cell's ends | Mended |
-| [keeper-3](keeper-3.md) | four forms of file were imported as wrong trends | Mended |
+| [keeper-3](keeper-3.md) | four forms of file were imported as wrong trends | Mended in part |
 | [keeper-4](keeper-4.md) | an HQ machine with a full disk was called down | Mended |
 | [keeper-5](keeper-5.md) | after a disk image, an alert of a lost rule got two needless partial records | Mended |
 | [keeper-6](keeper-6.md) | three slips of the pages lost what was typed | Mended |

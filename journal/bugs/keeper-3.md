@@ -13,4 +13,6 @@
 
 **Cost.** A recording or SCADA file with tabs or bars, all of whose points have three digits after them and one to three before, needs `--decimal point`.
 
+**Left.** Where the last column is usually filled, such a line looks like a sound one with a comma at its end, and the first fix refused those. `TestKnownAnUnquotedThousandsMarkBeforeAMissingLastValue` is an expected failure.
+
 **Tests.** `TestAUnitCountsWhereverAFileGivesIt`, `TestWhatOnlyLooksLikeAUnitOrASplitNumberRefusesNothing` and `TestAThousandsMarkIsNotTakenForAnythingElse`.
