@@ -74,6 +74,10 @@ With a slow ledger, a silence was announced at what only seemed a hold's end. It
 | One of a connection that skips its polls | Another turbine's connection vouched for it | It goes by turbine. The others speak for one that has stopped only after 10 s and two rounds of messages |
 | One of each switch, just after a freeze. This was older | A switch is heard at its next restatement, and the hold ended before that | The hold of a gateway with switches lasts a second after it has caught up |
 
+Reading for that last one found another. A hold left out a switch that the gateway had reported to another edge, or before a restart, so a freeze gave it a confirmed false silence, as real processes showed.
+A hold now covers all that the ledger notes the gateway to have reported: `TestAHoldCoversASwitchThatWasReportedToAnotherEdge`.
+One run before these fixes, beside three other clusters on two cores, also had a false silence of a periodic sensor in a freeze. That was not traced, and did not show again.
+
 **Cost.** A true silence waits for as long as its gateway takes to bring that time. While a gateway falls behind, each task of silence with a quiet key is reviewed again and again, as other tasks are for its late samples.
 With all edges stopped for 1.7 s at a time, a dead gateway's came 29 s later than with no holds. A silence can still be shown as provisional while its edge is frozen, or the farm has no quorum, and then be withdrawn.
 
@@ -82,7 +86,7 @@ With all edges stopped for 1.7 s at a time, a dead gateway's came 29 s later tha
 So is seed 731000186: a twin's only stream sends live samples first, which ends its hold, and its backlog comes too late to withdraw a false silence.
 
 **Not covered,** by reading. An edge that restarts before there is a quorum forgets the holds that it had not listed. The ledger keeps a gateway's last 256.
-A wait at the door by a gateway that no holding edge knows is no hold. Nor is one of a sensor that it has not sent to the edge at which it waits, such as a switch that last changed before that edge's start.
+A wait at the door by a gateway that no holding edge knows is no hold. Nor is one of a periodic sensor that it has not sent to the edge at which it waits.
 Connections that share a token and a host pass for one gateway. So one that waits can put off another's silence, and one that keeps its samples can vouch for another of the same turbine that skips its polls.
 
 **Tests.** The stories of `held_silence_test.go`, of which five failed before this second fix, `TestWhenAGatewayIsHeldBack`, `TestWhatAGatewayMakesGoodOfItsHold`, `TestASilenceWaitsOnlyForWhatIsNotMadeGood`,

@@ -291,6 +291,15 @@ func (c *callers) learn(e *log.Entry) {
 	}
 }
 
+// HasReported takes the report-on-change kinds that the gateway has ever sent for a turbine, to any edge.
+func (c *Caller) HasReported(turbine int, kinds sample.Kinds) {
+	if c != nil && kinds != "" {
+		c.mu.Lock()
+		defer c.mu.Unlock()
+		c.brought[turbine], c.hasChanges = c.brought[turbine].Or(kinds), true
+	}
+}
+
 // firstSample returns a section's, if it has any.
 func firstSample(section []byte) (_ series.Reading, ok bool) {
 	for r := range series.Readings(log.SectionBody(section)) {
