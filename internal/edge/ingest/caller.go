@@ -324,6 +324,16 @@ func (c *Caller) WasUnread(span sample.Span) {
 	}
 }
 
+// WaitedSince takes the start of a wait that has lasted through a freeze, if the gateway has stayed for its answer.
+func (c *Caller) WaitedSince(began sample.Time) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	span := sample.Span{From: began + heldAfter, To: sample.Now()}
+	c.found, c.held.From = c.found.Add(span), span.From
+	c.amends.follow(span)
+	c.holdOn(span.To)
+}
+
 // advance notes the hold that it is in, up to now.
 func (c *callers) advance(now sample.Time) {
 	if c.noted > now || c.served > now { // The clock has been put back.
