@@ -76,7 +76,12 @@ With a slow ledger, a silence was announced at what only seemed a hold's end. It
 
 Reading for that last one found another. A hold left out a switch that the gateway had reported to another edge, or before a restart, so a freeze gave it a confirmed false silence, as real processes showed.
 A hold now covers all that the ledger notes the gateway to have reported: `TestAHoldCoversASwitchThatWasReportedToAnotherEdge`.
-One run before these fixes, beside three other clusters on two cores, also had a false silence of a periodic sensor in a freeze. That was not traced, and did not show again.
+A freeze that came between a message and its answer made no hold at all, since only one that was read on waking showed that its gateway had stayed. Two of twenty gateways had confirmed false silences so.
+The answer now shows it too: `TestAGatewayWhoseAnswerAFreezeDelaysWasHeldBackUnlessItHasLeft`. That is for field gateways, and batch ones were not tried.
+The finder still saw two switches' false silences just after a freeze, in one run with the fix in the table. That did not show in six more runs, and its cause was not found. A review that takes an unannounced alert as given was a wrong guess.
+
+Another independent test showed the price of the table's second and third rows: a true silence that ends within a hold is lost again if its whole turbine was dark, or had sent old or untimed samples in the minute before.
+Release 0.6.0 rang those, and the false ones with them.
 
 **Cost.** A true silence waits for as long as its gateway takes to bring that time. While a gateway falls behind, each task of silence with a quiet key is reviewed again and again, as other tasks are for its late samples.
 With all edges stopped for 1.7 s at a time, a dead gateway's came 29 s later than with no holds. A silence can still be shown as provisional while its edge is frozen, or the farm has no quorum, and then be withdrawn.
