@@ -62,6 +62,28 @@ This is where the time went on the first seed:
 | `stages`: batch and Sparkplug gateways | 8 | 0.4; 19; 35 | 82, 13, 1, 5 | 45% | Not traced |
 | Line gateways | The same | 78; never; never | The same | | Probably those that send live samples first, on full edges |
 
+## The other days
+
+cbaa4004 and 2e1c9a0c took turns at `other-days`, 0.6.0 first, both under 2e1c9a0c's test bed, on seeds 78201 to 78203. The host withheld 0.7% of the cores in 0.6.0's first half, which had all its storms and its first two `site-failure` runs, and under 0.1% otherwise.
+[The manual](../docs/performance.md#against-060) has the main figures, and these are the rest. **Bold** is worse than 0.6.0 on its seed.
+
+| Scenario | Figure | 2e1c9a0c | 0.6.0 |
+|---|---|---|---|
+| `single` | Slowest picture | 0.45, **0.47, 0.48** | 0.46, 0.44, 0.46 |
+| | Slowest alert at the farm, ms | 33, **53**, 49 | 39, 34, 49 |
+| | Edges' cores | 1.16, 1.15, 1.19 | 1.17, 1.16, 1.21 |
+| | An edge's peak MiB | **344, 341, 340** | 314, 323, 326 |
+| `storm` | Slowest alert at the farm | 0.41, **0.40**, 0.28 | 1.30, 0.38, 0.72 |
+| | Edges' cores | 1.45, 1.51, 1.54 | 1.83, 1.66, 1.67 |
+| | An edge's peak MiB | 354, 353, **370** | 363, 360, 348 |
+| `site-failure` | Slowest lone picture | 5.9, 7.0, 5.9 | 34, 55, 12.4 |
+| | Slowest lone alert at the farm | 5.4, 5.5, 6.1 | 9.8, 6.4, 6.3 |
+| | Edges' cores | 5.1, 5.2, 4.9 | 6.3, 6.6, 5.6 |
+| | An edge's peak MiB | 1,080, **1,519**, 1,245 | 1,366, 1,345, 1,445 |
+
+Nothing crashed, and 2e1c9a0c broke no promise but 7. 0.6.0 broke promise 6 once, in `site-failure` on 78202, which was not traced. Its check on 78201 ran out of time.
+A calm day has not gained: 0.6.0's p99 was 0.47 to 0.55 s at its release, on other seeds, and is level with 2e1c9a0c's here.
+
 ## What stands in the way
 
 | Goal | Now | Measurement |
@@ -72,7 +94,7 @@ This is where the time went on the first seed:
 | `site-failure` on 3 cores | 5.9 with twins | [Messages, syncs, the scheduler, parsers and codec](calm-cost.md) take over 2 before any rule runs |
 | `last-two`'s survivors under half of their cores, and 5 GB | 3.1 to 3.4 of 8, and 3.1 GB | One unchecked run, averaged over its whole story |
 
-`after-overload`, `long-backlog` and `site-failure` without twins were not run at full size.
+`after-overload` and `long-backlog` were not run at full size.
 
 ## The check
 
