@@ -171,3 +171,44 @@ Promise 7 is stronger, and the limit on a fast clock's backlog is gone. Known is
 | [rounded-slow](bugs/rounded-slow.md) | Agreed. The record says what is true in both worlds, and its expected failure stays |
 | The rest of [pry-5](bugs/pry-5.md) | Agreed that the input is the same. The samples repeat what the server said |
 | The rests of [twin-old-copy](bugs/twin-old-copy.md) and [wallclock-5](bugs/wallclock-5.md) | Later evidence parts their worlds, so they are rightly open |
+
+## A fourth reading, from 72f570da to 9cbc65d5
+
+An independent reader wrote none of these changes. It ran eight seeds, and two stories of its own. All else is from reading. `.ci` and `audit/` are unchanged, and no seed left `once_failed.txt`. The mends below were only read.
+
+### Looser
+
+| Test or check | Verdict |
+|---|---|
+| `hear`, in the check of silences | **Too loose at first, and mended.** A sample that was taken in a hold counted at its own time whenever it came, which could hide a missed silence. It must now be sent in the hold too. CI played none of the seeds that draw holds, and now plays two |
+| `heldWaits` | Looser, with reason. One gateway's short waits add up while it falls behind, as the manual now says. It is stricter in going by gateway, where it went by turbine |
+| `connection_lost` before a bridged birth | **Too loose at first, and mended.** It excused a mark with any start. `ledToABirth` allows one only from the last message, as the manual does |
+| `takenUp`, for [starved-not-dated](bugs/starved-not-dated.md) | **Agreed: the check was wrong.** The stamps must still have gone back. The network says when an unanswered message was read, and the farm's own log can add only 0.5 s. The seed passes at 68fd877b. Its old trace was not played again |
+| `linkedSincePassing` | As strict in the end: the cut must still close by its deadline. No test has the new case |
+| `TestAThousandsMarkIsNotTakenForAnythingElse`, new | **It lost a case when its fix was narrowed.** An unquoted `1,500` before a missing last value was stored as 1 kW again. That is now an expected failure: [keeper-3](bugs/keeper-3.md) |
+| `TestAnotherExportsTitleRefusesTheFileThoughItsHeaderIsGone`, new | It no longer has files with a column of turbines, in which each line names its own |
+| The expected failure of [seed-78000289](bugs/seed-78000289.md) | **Looser.** It wanted only lateness, and now passes over a needless `unverified`, which only its entry has. At 9cbc65d5 its listed order doesn't fail at all |
+
+### Expected failures that were dropped
+
+| Bug | Verdict |
+|---|---|
+| [seed-63100032](bugs/seed-63100032.md) | Its own order passes. **Seed 92000517, which the same known issue covered, still failed** by 47 ms. It is listed again |
+| [seed-978437100](bugs/seed-978437100.md) | **It still failed in one order of four,** with a `not_dated` that the check finds groundless. It is listed again |
+| [plug-27](bugs/plug-27.md) | **Its rest was no limit.** A new change that lies before its sensor's last is no resend, yet the farm missed it under every `--order`. That is mended for 3 s after the move. Later ones still miss their alerts, so it is back among the wrong answers. Only its early dates are two worlds |
+| [seed-243707](bugs/seed-243707.md) | Its expected failure stays, under seed-71310343 |
+| [seed-91001610](bugs/seed-91001610.md) | The order that failed passes, and a plain test has the cause |
+| held-silence, lone-marks, sign-late, twin-signs, lone-pulse and rounded-overtaken | Each has a plain test with the same story, which wants as much. The first three have new expected failures for their rests |
+| seed-24437014, seed-911437009 and seed-927437009 | Their seeds are in `once_failed.txt` |
+
+### As strict, or stricter
+
+- The serial OPC UA server allows three sessions where it had four, so the third reading's easing is half undone.
+- The lone pulse's test allows an open door only where it truly was.
+- The tests of holds keep their old rows, with the same spans. The other edits are signatures and added cases.
+- The two new entries of `heldBack` were not tried against 0.6.0.
+
+### The manual
+
+Promise 8 is stronger for silences: one rings at its own time once its gateway has brought that time. But a hold is wider, since short waits count, so more time may be `unjudged`. The known issues have the silences that are still missed.
+An alert may also end `unjudged` if the farm has forgotten its time. That is truer than the withdrawal which it replaces. [Promises of 0.7.0](promises-of-0.7.0.md) has the rest.

@@ -52,7 +52,7 @@ A model that wrote none of the fixes read today's manual against that list. It r
 | | X34 | As W32 |
 | | X8 | The queue is the modem's |
 | | X9 | The input is on edges that are away, or there is no second disk |
-| Still weaker | X1 | The known issues have about 60 entries, from 43. A dozen are of lost data or wrong answers, from three |
+| Still weaker | X1 | The known issues have about 70 entries, from 43. Seventeen are of lost data or wrong answers, from three |
 | | X6, X7, X31 | Floods, a failed edge and backlogs cost over 1 s. Promise 7 names backlogs and bounded memory again, and the known issues break it |
 | | X10, X11 | A second snapshot id after a disk image, and W31. An alert whose every disk is lost is a true limit |
 | | X14 | Late input is not judged 24 hours after a rule's change, nor before the alerts that a farm remembers. Both are declared. A silence may now also be `unjudged` while its gateway is held back |
