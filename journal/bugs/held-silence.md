@@ -74,7 +74,9 @@ With a slow ledger, a silence was announced at what only seemed a hold's end. It
 | One of a connection that skips its polls | Another turbine's connection vouched for it | It goes by turbine. The others speak for one that has stopped only after 10 s and two rounds of messages |
 | One of each switch, just after a freeze. This was older | A switch is heard at its next restatement, and the hold ended before that | The hold of a gateway with switches lasts a second after it has caught up |
 
-Reading for that last one found another. A hold left out a switch that the gateway had reported to another edge, or before a restart, so a freeze gave it a confirmed false silence, as real processes showed.
+The same test had a slow upload of history, with answers of 1 ms, hold back all its token's turbines. Short waits now count only for samples near the furthest that the gateway has come.
+
+Reading for the switches found another. A hold left out a switch that the gateway had reported to another edge, or before a restart, so a freeze gave it a confirmed false silence, as real processes showed.
 A hold now covers all that the ledger notes the gateway to have reported: `TestAHoldCoversASwitchThatWasReportedToAnotherEdge`.
 A freeze that came between a message and its answer made no hold at all, since only one that was read on waking showed that its gateway had stayed. Two of twenty gateways had confirmed false silences so.
 The answer now shows it too: `TestAGatewayWhoseAnswerAFreezeDelaysWasHeldBackUnlessItHasLeft`. That is for field gateways, and batch ones were not tried.

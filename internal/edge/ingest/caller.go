@@ -167,7 +167,7 @@ func (c *Caller) Bring(entries ...log.Entry) (kept func()) {
 	c.advance(now)
 	isOwed := now < c.held.To && now-c.leastUnkept(now) >= heldAfter
 	reached := c.read(entries)
-	c.hadSamples = len(m) > 0
+	c.hadSamples, c.strain.furthest = len(m) > 0, max(c.strain.furthest, min(reached, now))
 	for _, part := range m {
 		c.paces[part.turbine].unkept = now
 	}
