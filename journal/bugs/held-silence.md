@@ -92,6 +92,10 @@ With all edges stopped for 1.7 s at a time, a dead gateway's came 29 s later tha
 `TestKnownASilenceThatEndsWhileItsGatewayRoamsRings` is an expected failure.
 So is seed 731000186: a twin's only stream sends live samples first, which ends its hold, and its backlog comes too late to withdraw a false silence.
 
+An independent test on crowded cores had a frozen edge give its first answers over 0.5 s after waking. Five of twenty gateways had confirmed false silences, and twelve lost a true one. The program from before the second fix showed none in two runs.
+The likely cause, by reading, is older than that: only a write that is read within 250 ms of the waking notes a hold. To drop that limit would take a gateway that has left for one that has stayed, if its hang-up is read late too, and withdraw true silences of the whole freeze. It was not tried, and has no test.
+The same tester saw false silences of a gateway that knows one edge, and tries it again and again through its freeze. Those are older too.
+
 **Not covered,** by reading. An edge that restarts before there is a quorum forgets the holds that it had not listed. The ledger keeps a gateway's last 256.
 A wait at the door by a gateway that no holding edge knows is no hold. Nor is one of a periodic sensor that it has not sent to the edge at which it waits.
 Connections that share a token and a host pass for one gateway. So one that waits can put off another's silence, and one that keeps its samples can vouch for another of the same turbine that skips its polls.
