@@ -8,3 +8,4 @@
 It must have taken in the piece before the word, which was not printed. Nothing orders the two. `awaitsNeighbour` holds such a piece only while its gap counts as open, and the move's late span ends that.
 
 **Open.** The piece could wait until the span beside it has been replaced, at the cost of a round trip after each move. That was not built, since no time was left to sweep it. The expected failure plays order 10, in which it failed at 712dcdad.
+At f0fe4587 orders 0 to 14 all pass, with nothing mended for it.

@@ -7,3 +7,4 @@
 **Open.** It was not traced. At ae1ca7da it passed in orders 1 to 6, so its expected failure may not show.
 
 At 712dcdad it failed in 1 order of 12, which is order 4. An alert came 0.8 s late, and a sample that was answered 1.98 s after its time was `unverified`, which the check doesn't allow. Neither was traced.
+At f0fe4587 orders 0 to 17 all pass, with nothing mended for it, so no order is known to show it on that code.
