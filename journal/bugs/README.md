@@ -6,6 +6,7 @@ With "No wrong answer", what is left concerns only tests, cost or reach. Open on
 
 | Bug | What goes wrong | State |
 |---|---|---|
+| [early-regain](early-regain.md) | a Modbus switch's gap ends up to 0.9 s before its first new reading | Open |
 | [seed-71000022](seed-71000022.md) | starved edges send a window's end again after its acknowledgement | Open |
 | [seed-911053022](seed-911053022.md) | the start of a moved backlog is `source_silent` in one revision | Open |
 | [seed-73053020](seed-73053020.md) | after an admin's offset, one revision has samples at both their times | Open |

@@ -12,6 +12,6 @@ The finder's script then showed a third. A missed poll's loss is dated at the la
 
 **Fix.** The block stays due while it is tried again, and the first span begins with the first request that is answered. A reader that has vouched since a sensor's last poll repeats its loss after that.
 
-With its tolerance cut from 3.3 s to 1.4 s, that script had five of twelve switches wrong, and then one, for 0.3 s. There two edges had polled a returning device 0.3 s apart, and the later poll stood for both.
+With its tolerance cut from 3.3 s to 1.4 s, that script had five of twelve switches wrong, and then one, for 0.3 s. That is [early-regain](early-regain.md).
 
 **Tests.** `TestNoMessageVouchesForATimeInWhichTheDeviceGaveNothing` and `TestAMissedPollIsALossThoughItsReaderHasVouchedSinceTheLast`.
