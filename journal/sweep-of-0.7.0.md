@@ -42,3 +42,8 @@ The 45 that first differ in an alert or its raw samples were played in three mor
 | Other gaps | 7, 1001, 200008, 1000029, 1000084, 71000012, 71000026 | In seed 7 a source's loss across a window's end is now `sequence_gap`, which is true. Two have a budget of zero. In the rest, the border of `farm_down` moves by about 0.3 s or less |
 
 **None was found to be a wrong answer.** The further orders did fail twice: [71000022](bugs/seed-71000022.md), and 1000003, whose last record called 7 s `not_dated` in order 1. That was not traced, and passes in that order on later code. Seed 1010 is still late in some orders.
+
+### The new record
+
+`answers.txt` now has the answers that were read here. **It is not of the release's last code, and not of three whole orders.** It was merged by a script from order 0 of all 300 seeds and the further orders of those 45, without the run that failed. Whatever the old record left open stays open.
+Two runs of `-orders 3 -record` on later code were given up for lack of processors. The first had played 739 runs at df93b757, of which only 71000022 and 1010 failed. Record it in the usual way before the next change of mechanism.
