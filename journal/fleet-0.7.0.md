@@ -66,3 +66,20 @@ The second has the later work on [stage-1](bugs/stage-1.md), so the two runs don
 ## The fleet
 
 One farm is clean, so **the question** at the top stands: are 14 clean on separate machines? And with 200 farms, do those of a host that is starved for part of the run come back, which they [did not in 0.6.0](two-hundred-farms.md#the-farms-that-fell-behind)?
+
+### 14 farms
+
+e369b093 played seed 81402 on 186 machines: edges of two cores, two hosts of four for each farm's generators, and one core for its link. Power cuts were the test bed's own, and the cut-off was the network's.
+
+**All 30,652 alerts were right and complete, and so were 227 M samples. 101 alerts were late, by 0.11 s at most, so the goal of none is missed.**
+All 101 were of one farm's storm, one of three at once. Three of that farm's edges had 11 to 13% of their time withheld in those ten seconds, and the median host 1% over the run. They were not traced further.
+
+| Phase | Limit, s | Half; 99%; last, s | Why the last were last |
+|---|---|---|---|
+| Lone alerts at the farm | | 0.041; 0.30; 12.2 | Not traced. The check held none to be late, so they had a fault's allowance |
+| Lone pictures | 0.3 | 0.49; 38; 77 | The blackout, and the link that was down for 90 s, by their size |
+| Storms' pictures | 0.3 | 1.26; 24.1; 24.1 | One storm of five had the blackout |
+| The wide picture | 18.9 | 96 | That link |
+| After the blackout | | The last alert in 10.0, and the gateways in 14.3 | |
+
+The edges used 49.9 cores for 22.7 M samples/s, and one at most 891 MiB. No process crashed. The check took eight minutes, and the run 186 core-hours.

@@ -93,7 +93,7 @@ With all edges stopped for 1.7 s at a time, a dead gateway's came 29 s later tha
 So is seed 731000186: a twin's only stream sends live samples first, which ends its hold, and its backlog comes too late to withdraw a false silence.
 
 An independent test on crowded cores had a frozen edge give its first answers over 0.5 s after waking. Five of twenty gateways had confirmed false silences, and twelve lost a true one. The program from before the second fix showed none in two runs.
-The likely cause, by reading, is older than that: only a write that is read within 250 ms of the waking notes a hold. To drop that limit would take a gateway that has left for one that has stayed, if its hang-up is read late too, and withdraw true silences of the whole freeze. It was not tried, and has no test.
+The likely cause, by reading, is older than that: only a write that is read within 250 ms of the waking notes a hold. To drop that limit would take a gateway that has left for one that has stayed, if its hang-up is read late too, and withdraw true silences of the whole freeze. Without the limit the script passed two runs of two on crowded cores, against one of two with it, and none of two before both fixes. That was too little to keep it on, and this case has no test.
 The same tester saw false silences of a gateway that knows one edge, and tries it again and again through its freeze. Those are older too.
 
 **Not covered,** by reading. An edge that restarts before there is a quorum forgets the holds that it had not listed. The ledger keeps a gateway's last 256.
