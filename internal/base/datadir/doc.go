@@ -139,8 +139,8 @@
 //   - Backup: Its version is the index's. packs, and index.dump: the index in key order, as numbered and checksummed
 //     chunks. That is renamed into place last. Also trends, and from 0.5.0 trends.days, a record of their days.
 //   - Backup in a bucket: Version 1, and the index's. backups/TIME_FLEET_KEY is a record of its parts' names and the
-//     authority and, from 0.5.0, their sizes and the site that made it, from 0.7.0 with its count of backups. parts/KEY/NAME is a pack, or a run of the
-//     index: keys and values, each after its length as a varint. Each is zstd under AES-256-GCM, bound to its name.
+//     authority and, from 0.5.0, their sizes and the site that made it, from 0.7.0 with its count of backups.
+//     parts/KEY/NAME is a pack, or a run of the index: keys and values, each after its length as a varint. Each is zstd under AES-256-GCM, bound to its name.
 //     scrypt makes the keys from the passphrase and FLEET.
 //   - An export: Version 3. windsnap_export in its manifest.json. From 0.6.0, manifest.sig signs that, by signer.pem.
 //
@@ -157,9 +157,9 @@
 // tests also check that no key of the link's messages has changed its type. To add a release's folders, messages and
 // formats:
 //
-//	go test ./internal/testbed/simulation -run WriteFolders -release 0.6.0
-//	go test ./internal/snapshot/records -run Shapes -release 0.6.0
-//	go test ./internal/testbed/formats -release 0.6.0
+//	go test ./internal/testbed/simulation -run WriteFolders -release 0.7.0
+//	go test ./internal/snapshot/records -run Shapes -release 0.7.0
+//	go test ./internal/testbed/formats -release 0.7.0
 //
 // # Packs after an upgrade
 //
