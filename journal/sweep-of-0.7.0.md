@@ -47,3 +47,8 @@ The 45 that first differ in an alert or its raw samples were played in three mor
 
 `answers.txt` now has the answers that were read here. **It is not of the release's last code, and not of three whole orders.** It was merged by a script from order 0 of all 300 seeds and the further orders of those 45, without the run that failed. Whatever the old record left open stays open.
 Two runs of `-orders 3 -record` on later code were given up for lack of processors. The first had played 739 runs at df93b757, of which only 71000022 and 1010 failed. Record it in the usual way before the next change of mechanism.
+
+## The first failures of the release's sweep
+
+These are of f0fe4587, and were sorted by their traces alone: [21066061](bugs/seed-21066061.md), [64066043](bugs/seed-64066043.md), [78066030](bugs/seed-78066030.md), [87816000](bugs/seed-87816000.md), [931066043](bugs/seed-931066043.md), [86566010 and 87066004](bugs/seed-86566010.md), and [911066074](bugs/seed-911053022.md).
+In 63066073 and 64066073 the story seems to be at fault. The edge that retires another is killed before it answers, so the script asks again for ever, and still wants the retired edge to take new settings.

@@ -6,6 +6,12 @@ With "No wrong answer", what is left concerns only tests, cost or reach. Open on
 
 | Bug | What goes wrong | State |
 |---|---|---|
+| [seed-86566010](seed-86566010.md) | alerts reach headquarters late as a paused machine wakes | Open |
+| [seed-931066043](seed-931066043.md) | a switch that edges read is `order_unknown` for 18 ms | Open |
+| [seed-87816000](seed-87816000.md) | a twin's right clock is listed as ambiguous after a blackout | Open |
+| [seed-78066030](seed-78066030.md) | a bridged node's samples count as unheard after starvation | Open |
+| [seed-64066043](seed-64066043.md) | a silence that outlasts a lost quorum raises no alert | Open |
+| [seed-21066061](seed-21066061.md) | samples that an edge takes as it is retired stay on one disk | Open |
 | [early-regain](early-regain.md) | a Modbus switch's gap ends up to 0.9 s before its first new reading | Open |
 | [seed-71000022](seed-71000022.md) | starved edges send a window's end again after its acknowledgement | Open |
 | [seed-911053022](seed-911053022.md) | the start of a moved backlog is `source_silent` in one revision | Open |

@@ -8,3 +8,5 @@
 That is the second cause of seed-911437009, for a rest of a leap that is short.
 
 **Open.** No fix was built. The seed is an expected failure.
+
+Seed 911066074, of the release's sweep, has the same message for 7.8 s of a leap of 17 s.
