@@ -52,3 +52,4 @@ Two runs of `-orders 3 -record` on later code were given up for lack of processo
 
 These are of f0fe4587, and were sorted by their traces alone: [21066061](bugs/seed-21066061.md), [64066043](bugs/seed-64066043.md), [78066030](bugs/seed-78066030.md), [87816000](bugs/seed-87816000.md), [931066043](bugs/seed-931066043.md), [86566010 and 87066004](bugs/seed-86566010.md), and [911066074](bugs/seed-911053022.md).
 In 63066073 and 64066073 the story seems to be at fault. The edge that retires another is killed before it answers, so the script asks again for ever, and still wants the retired edge to take new settings.
+Later came [six of twins with rounded times](bugs/seed-87566049.md), 911066056, which is like 911066074, and 86566061, whose alert is 13 s late after a step back and a blackout.

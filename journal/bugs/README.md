@@ -6,6 +6,7 @@ With "No wrong answer", what is left concerns only tests, cost or reach. Open on
 
 | Bug | What goes wrong | State |
 |---|---|---|
+| [seed-87566049](seed-87566049.md) | twins with rounded times still give wrong answers | Open |
 | [seed-86566010](seed-86566010.md) | alerts reach headquarters late as a paused machine wakes | Open |
 | [seed-931066043](seed-931066043.md) | a switch that edges read is `order_unknown` for 18 ms | Open |
 | [seed-87816000](seed-87816000.md) | a twin's right clock is listed as ambiguous after a blackout | Open |
