@@ -6,6 +6,8 @@ With "No wrong answer", what is left concerns only tests, cost or reach. Open on
 
 | Bug | What goes wrong | State |
 |---|---|---|
+| [seed-23066078](seed-23066078.md) | a record lists no gap where one sample is missing, as an edge joins | Open |
+| [client-step](client-step.md) | a Go client's change just after its clock is put right is dated by the old offset | Open |
 | [seed-87566049](seed-87566049.md) | twins with rounded times still give wrong answers | Open |
 | [seed-86566010](seed-86566010.md) | alerts reach headquarters late as a paused machine wakes | Open |
 | [seed-931066043](seed-931066043.md) | a switch that edges read is `order_unknown` for 18 ms | Open |
