@@ -49,10 +49,46 @@ With neither change, 0.6.0 and d11657e6 took turns on seeds 77112 and 77113. `st
 
 ## Against 0.6.0
 
-[The manual](../docs/performance.md#against-060) has the figures: cbaa4004 and ab8f1b92 in turn, on seeds 77151 to 77153. The host withheld under 1%. Two small changes to the engine came after ab8f1b92.
+[The manual](../docs/performance.md#against-060) has the figures: cbaa4004 and 38d26d26 took turns at `bad-days`, 0.6.0 first, both under 38d26d26's test bed, on seeds 78211 to 78213. The host withheld 0.3% of the cores in 0.6.0's first turn, and under 0.1% otherwise. Later fixes to the engine were not timed.
+The script's limit was cut from 495 to 480 s, to save machine time. **No check of `backlog` ended within it,** for either release. Nothing crashed.
 The checks that are missing ran out of time. `stages` shared its cores with `backlog`'s last 140 s and, at low priority, its check. Alone on them, an earlier commit caught up in 63 s, so it lies near a cliff.
 
-This is where the time went on the first seed:
+38d26d26 was worse than 0.6.0 in these, of which none was traced:
+
+| Scenario | Figure | 38d26d26 | 0.6.0 |
+|---|---|---|---|
+| `backlog` | On 78213: last alert; caught up; edges' cores | 13.8; 17.6; 2.94 | 12.8; 17.1; 2.86 |
+| | On 78211: calm again | 55 | 25 |
+| | Slowest lone picture | 69.4, 67.3, 69.1 | 68.8, 66.6, 71.4 |
+| `stages` | Last held alert | 169, 169, 172 | 165, 169, 163 |
+| | Slowest storm alert at the farm | 212, 166, 131 | 77, 194, 125 |
+| | Slowest alert of class `other` at the farm | 212, 191, 233 | 93, 204, 198 |
+| | Slowest lone alert at HQ | 129, 160, not there when the run ended | 234, 234, 225 |
+| | On 78212: an edge's peak MiB | 2,569 | 2,488 |
+
+### What the fixes since ab8f1b92 changed
+
+ab8f1b92 took turns with 0.6.0 on seeds 77151 to 77153, and the host withheld under 1%. The seeds, machine and test bed differ, and 0.6.0's own p99 with twins was 78, 9.3 and 5.0 s then, against 137, 86 and 3.2. So these show no one fix's cost.
+
+| Scenario | Figure | ab8f1b92 | 38d26d26 | Reading |
+|---|---|---|---|---|
+| `site-failure --twin` | Lone pictures' p99 | 1.65, 1.30, 1.13 | 1.27, 1.38, 1.33 | Level |
+| | The slowest | 4.3, 2.6, 2.2 | 3.1, 1.9, 2.8 | Level |
+| | Those over 0.8 s, of 680 | 38 to 56 | 57, 77, 49 | Perhaps more |
+| | Edges' cores | 5.8, 6.0, 5.9 | 6.2, 5.8, 6.0 | Level |
+| | An edge's peak MiB | 1,201, 1,837, 1,285 | 1,191, 1,191, 1,138 | Less |
+| `backlog` | Last alert | 14.2, 16.4, 14.1 | 14.9, 13.3, 13.8 | Level |
+| | Caught up | 16.8, 18.1, 17.3 | 18.0, 17.8, 17.6 | Level |
+| | Calm again | 20, 20, 120 | 55, 20, 20 | Level |
+| | Violations, all of lateness | 25, 21, 22 | Unchecked | |
+| `stages` | All gateways caught up | Never | Never, 153, never | Better: nine in ten line gateways within 180 s in every run |
+| | Batch and Sparkplug gateways | 35, 68, 41 | 40, 20, 47 | Level |
+| | Slowest `live` alert | 6.6, 28, 7.0 | 18, 1.5, 6.3 | Level |
+| | An edge's peak MiB | 1,965, 2,249, 1,872 | 2,139, 2,569, 2,240 | Perhaps more |
+
+### Where the time went
+
+This is ab8f1b92 on seed 77151:
 
 | Phase | Limit | Half; 90%; last | u, k, d, i | Link busy | Why the last were last |
 |---|---|---|---|--:|---|
@@ -88,10 +124,10 @@ A calm day has not gained: 0.6.0's p99 was 0.47 to 0.55 s at its release, on oth
 
 | Goal | Now | Measurement |
 |---|---|---|
-| Lone pictures in 0.8 s | 1.1 to 1.7 | 38 to 56 of 680 take longer, and nine of the twelve slowest have a switch. The link is 94% busy. They were [not traced at full size](answering-without-a-holder.md#what-stands-in-the-way) |
-| `backlog` in 6 s | 14 to 18 | The cores are 7 to 9% idle. A backlog's sample costs [1.7 µs, against 0.5](the-gate.md). An edge had 0.8 cores, so ten separate machines should be quicker, which was not tried |
-| `stages` in 15 s | Not in 170 | The cores are 5% idle. The ledger takes 15% of the edges' time and fetches 14%, with [about nine reviews a task](backlogs-beside-live.md#what-stands-in-the-way) |
-| `site-failure` on 3 cores | 5.9 with twins | [Messages, syncs, the scheduler, parsers and codec](calm-cost.md) take over 2 before any rule runs |
+| Lone pictures in 0.8 s | 1.3 to 1.4 | 49 to 77 of 680 take longer. On ab8f1b92, nine of the twelve slowest had a switch. The link is 94% busy. They were [not traced at full size](answering-without-a-holder.md#what-stands-in-the-way) |
+| `backlog` in 6 s | 13 to 18 | The cores are 8 to 9% idle. A backlog's sample costs [1.7 µs, against 0.5](the-gate.md). An edge had 0.8 cores, so ten separate machines should be quicker, which was not tried |
+| `stages` in 15 s | 153 at best | The cores are 8 to 9% idle. Before the last fixes, the ledger took 15% of the edges' time and fetches 14%, with [about nine reviews a task](backlogs-beside-live.md#what-stands-in-the-way) |
+| `site-failure` on 3 cores | 6.0 with twins, and 5.1 without | [Messages, syncs, the scheduler, parsers and codec](calm-cost.md) take over 2 before any rule runs |
 | `last-two`'s survivors under half of their cores, and 5 GB | 3.1 to 3.4 of 8, and 3.1 GB | One unchecked run, averaged over its whole story |
 
 `after-overload` and `long-backlog` were not run at full size.
@@ -100,7 +136,7 @@ A calm day has not gained: 0.6.0's p99 was 0.47 to 0.55 s at its release, on oth
 
 A run with `--until-lone` was silent for 100 s while it asked for 200 of the storm's pictures, and its check then held all 6,030 at once. HQ surveys the whole farm to answer for each that has no record yet.
 The check now judges one picture at a time, as of the revision that was listed before the snapshot's download. Of pictures with no record that the run has not waited for, it asks for one of each rule in 64.
-`site-failure --twin` is now checked in 56 to 82 s. `backlog` takes 80 to 200 s, since an outage disturbs every rule on every turbine, and each is evaluated over the whole run. The check's memory was not measured.
+`site-failure --twin` was then checked in 56 to 82 s, and in 112 to 138 s on 38d26d26. `backlog` took 80 to 200 s, since an outage disturbs every rule on every turbine, and each is evaluated over the whole run. The check's memory was not measured.
 
 ## What failed
 
