@@ -108,3 +108,22 @@ Three more had half an hour each with the fixes, and found ten bugs that those h
 - A second turbine's SCADA export that is appended with no header is taken for the first's, with only a note of an odd line.
 
 The finders' scripts were run again on 68d6cbb9. Four still fail, and are known issues: an OPC UA backlog that never ends ([parts-as-signs](bugs/parts-as-signs.md)), two of slow Reads ([outside-4](bugs/outside-4.md)), and an edge that stutters ([lone-marks](bugs/lone-marks.md)). The first is new since b130184b.
+
+## The third round of fixes, and the proof
+
+Three independent tests had up to an hour each with 72f570da, and made 17 finds. Three more tried the fixes, and made 17, of which 11 were new with those. [An independent reader](changed-checks-of-0.7.0.md) went through the changed tests, and [the promises](promises-of-0.7.0.md). **The last testers still found bugs.**
+
+f0fe4587 has the release's last change to the program.
+
+| Check | Result |
+|---|---|
+| The 336 light scripts of bugs that were mended before 0.6.0, on 72f570da, on crowded cores | 330 right. The other six were right on quiet cores, with later fixes. One of those, caveat-10, had lacked its mark `ambiguous`: a paced write restarts the 20 s that it needs |
+| Those and the 85 of 0.6.0's bugs, on f0fe4587, on crowded cores | 420 of 421 right. In plug-25, three turbines of 40 had no alert 32 s after an edge's return. It was right when played again, and was not traced |
+| Clients' records under drawn faults, three runs | Two held. The third found [client-step](bugs/client-step.md) |
+| The folders of all six releases, and of this one | All open |
+| A fleet of 0.6.0 upgrades over the link, goes back and upgrades again, through two blackouts and a cut link | Every alert, id, download and webhook was right |
+| The same under load on mixed protocols, with 813 alerts | Nothing was lost. One edge that had gone back to 0.6.0 stopped with that release's [witness-1](bugs/witness-1.md). One turn of `at most every` had no recording while edges still ran 0.6.0, as in an earlier run |
+| [The fleet, and 200 farms](fleet-0.7.0.md#the-fleet) | Right, and not all on time |
+| [Times against 0.6.0](speed-of-0.7.0.md) | Of 2e1c9a0c and 38d26d26. Later fixes are untimed |
+
+The leads after a disk image of HQ were played again. Courses were `unread` only where their turbine had been out of reach. A message that is made again keeps its id and shows its alerts as they are then, which the manual now says.

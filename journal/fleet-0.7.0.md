@@ -83,3 +83,18 @@ All 101 were of one farm's storm, one of three at once. Three of that farm's edg
 | After the blackout | | The last alert in 10.0, and the gateways in 14.3 | |
 
 The edges used 49.9 cores for 22.7 M samples/s, and one at most 891 MiB. No process crashed. The check took eight minutes, and the run 186 core-hours.
+
+Release 0.6.0's two runs had 257 and no late alerts, caught up after the blackout in 31 and 18 s, and peaked at 1,257 and 1,515 MiB.
+
+### 200 farms
+
+f0fe4587 played `many-farms` with seed 81501 on 18 hosts of 6 cores. The host with the most edges, 20, also ran 150 busy loops for 150 s, from the story's 56th second.
+
+**Its farms came back.** All 14,852 alerts ended complete, 72 M samples were right, and no gateway was over 8.4 s behind. So that starving was milder than the one of 0.6.0's first run, and doesn't show that collapse to be mended.
+
+| Violations | What |
+|---|---|
+| 174 of promise 7 | The slowest alert took 6.9 s. 150 were on the starved host, and 24 on one that had 38% of its time withheld just then |
+| 178 of promise 2 | Shown as saved before the revision's time. The 176 that were looked up were all early by 50.1 to 52.7 ms, at one HQ machine. The check allows 50 ms between clocks, which were not set, and lay 0.17 s apart. So these are taken for the clocks' |
+
+Lone pictures' p99 on farms that stayed was 0.56 s. The last record came 21 s after the return, which is 20 s over its floor. The run took 41 core-hours.
