@@ -111,7 +111,7 @@ The finders' scripts were run again on 68d6cbb9. Four still fail, and are known 
 
 ## The third round of fixes, and the proof
 
-Three independent tests had up to an hour each with 72f570da, and made 17 finds. Three more tried the fixes, and made 17, of which 11 were new with those. [An independent reader](changed-checks-of-0.7.0.md) went through the changed tests, and [the promises](promises-of-0.7.0.md). **The last testers still found bugs.**
+Three independent tests had up to an hour each with 72f570da, and made 17 finds. Three more tried the fixes, and made 17, of which ten were new with those, and one more may be. [An independent reader](changed-checks-of-0.7.0.md) went through the changed tests, and [the promises](promises-of-0.7.0.md). **The last testers still found bugs.**
 
 f0fe4587 has the release's last change to the program.
 
