@@ -113,13 +113,16 @@ The finders' scripts were run again on 68d6cbb9. Four still fail, and are known 
 
 Three independent tests had up to an hour each with 72f570da, and made 17 finds. Three more tried the fixes, and made 17, of which ten were new with those, and one more may be. [An independent reader](changed-checks-of-0.7.0.md) went through the changed tests, and [the promises](promises-of-0.7.0.md). **The last testers still found bugs.**
 
-f0fe4587 has the release's last change to the program.
+The checks below are of f0fe4587. The release has the program of e369b093, which lacks [three small fixes](bugs/held-silence.md#three-fixes-that-were-taken-out).
 
 | Check | Result |
 |---|---|
 | The 336 light scripts of bugs that were mended before 0.6.0, on 72f570da, on crowded cores | 330 right. The other six were right on quiet cores, with later fixes. One of those, caveat-10, had lacked its mark `ambiguous`: a paced write restarts the 20 s that it needs |
 | Those and the 85 of 0.6.0's bugs, on f0fe4587, on crowded cores | 420 of 421 right. In plug-25, three turbines of 40 had no alert 32 s after an edge's return. It was right when played again, and was not traced |
 | Clients' records under drawn faults, three runs | Two held. The third found [client-step](bugs/client-step.md) |
+| 3,000 new seeds, in two parts that may overlap by a few | **36 failed,** four of them only by lateness. Of the first 14, twelve fail on 72f570da too. See [the sweep](sweep-of-0.7.0.md) and [its last failures](bugs/seed-77966070.md) |
+| `.ci/run`, with the audit | Passed on e369b093. On 62a11c49 all passed but seed 978000027 |
+| The scripts that need eight or more cores, and those of 0.1.0 | Not run |
 | The folders of all six releases, and of this one | All open |
 | A fleet of 0.6.0 upgrades over the link, goes back and upgrades again, through two blackouts and a cut link | Every alert, id, download and webhook was right |
 | The same under load on mixed protocols, with 813 alerts | Nothing was lost. One edge that had gone back to 0.6.0 stopped with that release's [witness-1](bugs/witness-1.md). One turn of `at most every` had no recording while edges still ran 0.6.0, as in an earlier run |

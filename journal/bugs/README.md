@@ -6,6 +6,7 @@ With "No wrong answer", what is left concerns only tests, cost or reach. Open on
 
 | Bug | What goes wrong | State |
 |---|---|---|
+| [seed-77966070](seed-77966070.md) | the last failures of the release's sweep | Open |
 | [feed-flicker](feed-flicker.md) | a returning edge's feed takes a confirmed alert back to provisional for a moment | Open |
 | [deaf-device](deaf-device.md) | a Modbus device that hangs up on one block, and is then deaf, has its later blocks starved | Open |
 | [seed-23066078](seed-23066078.md) | a record lists no gap where one sample is missing, as an edge joins | Open |

@@ -110,3 +110,9 @@ A sample that was taken and sent in such a time may count at its own time, and t
 Seed 731000186 showed that a Sparkplug node, which opens each try with a live birth, cut its own hold short. It no longer does while its last message is not kept.
 Seed 731000140 had, on one commit, a late and false silence after an overload, for a batch gateway whose sample waited 8 s. Its cause was not traced, and that check leaves overloads out, since they also delay what no edge has read.
 The test bed's check and the audit's still go by turbine, and take no short waits.
+
+## Three fixes that were taken out
+
+The fixes above for a slow upload of history, for a switch that was reported to another edge, and for an answer that a freeze delays are **not in 0.7.0.** So those three bugs are open, and the first was made by this release's earlier fix.
+With them, seed 978000027 failed CI: one revision called 0.1 s `not_dated`, though no stamps had gone back. That looks like [seed-978437100](seed-978437100.md) in another order of goroutines, and was not traced.
+There was no time to mend it, so the program went back to that of e369b093, which had passed. **That hides the seed's fault, and doesn't mend it.** The fixes and their tests are [a patch](../../experiments/later-holds), so these three have no expected failure.

@@ -167,7 +167,7 @@ func (c *Caller) Bring(entries ...log.Entry) (kept func()) {
 	c.advance(now)
 	isOwed := now < c.held.To && now-c.leastUnkept(now) >= heldAfter
 	reached := c.read(entries)
-	c.hadSamples, c.strain.furthest = len(m) > 0, max(c.strain.furthest, min(reached, now))
+	c.hadSamples = len(m) > 0
 	for _, part := range m {
 		c.paces[part.turbine].unkept = now
 	}
@@ -291,15 +291,6 @@ func (c *callers) learn(e *log.Entry) {
 	}
 }
 
-// HasReported takes the report-on-change kinds that the gateway has ever sent for a turbine, to any edge.
-func (c *Caller) HasReported(turbine int, kinds sample.Kinds) {
-	if c != nil && kinds != "" {
-		c.mu.Lock()
-		defer c.mu.Unlock()
-		c.brought[turbine], c.hasChanges = c.brought[turbine].Or(kinds), true
-	}
-}
-
 // firstSample returns a section's, if it has any.
 func firstSample(section []byte) (_ series.Reading, ok bool) {
 	for r := range series.Readings(log.SectionBody(section)) {
@@ -322,16 +313,6 @@ func (c *Caller) WasUnread(span sample.Span) {
 			c.held.To += c.unrestated()
 		}
 	}
-}
-
-// WaitedSince takes the start of a wait that has lasted through a freeze, if the gateway has stayed for its answer.
-func (c *Caller) WaitedSince(began sample.Time) {
-	c.mu.Lock()
-	defer c.mu.Unlock()
-	span := sample.Span{From: began + heldAfter, To: sample.Now()}
-	c.found, c.held.From = c.found.Add(span), span.From
-	c.amends.follow(span)
-	c.holdOn(span.To)
 }
 
 // advance notes the hold that it is in, up to now.

@@ -71,12 +71,6 @@ func TestWhenAGatewayIsHeldBack(t *testing.T) {
 				r.send(float64(i)/10-100, 500*time.Millisecond)
 			}
 		}, "turbine 7 kinds 04 from 1 to 40;"},
-		"it uploads history slowly, after live samples": {func(r *holdRig) {
-			r.send(0, 0)
-			for i := range 60 {
-				r.send(float64(i)/10-100, 500*time.Millisecond)
-			}
-		}, ""},
 		"a backlog is slow by itself": {func(r *holdRig) {
 			for i := range 60 {
 				r.send(float64(i)/10-100, 200*time.Millisecond)

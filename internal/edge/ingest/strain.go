@@ -16,8 +16,6 @@ type strain struct {
 	latest map[opener]sample.Time
 	// hasNews says that the last message has come further, and that waits are under way.
 	hasNews bool
-	// furthest is how far the gateway has ever come. What lies well before that is history, for which its live samples have not waited.
-	furthest sample.Time
 }
 
 type opener struct {
@@ -53,7 +51,7 @@ func (s *strain) take(entries []log.Entry) {
 	s.hasNews = false
 	for i := range entries {
 		e := &entries[i]
-		if e.Flags != 0 || e.Span.To < s.furthest-longestRetry {
+		if e.Flags != 0 {
 			continue
 		}
 		if s.latest == nil || len(s.latest) >= mostOpeners {

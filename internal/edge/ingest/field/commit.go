@@ -71,7 +71,6 @@ func (w *Write) Start(ctx context.Context) (wait func() error) {
 		if err == nil {
 			err = awaitAll(ctx, kept)
 		}
-		w.noteOutwaited()
 		if errors.Is(err, context.Canceled) {
 			err = errHungUp
 		}

@@ -36,5 +36,4 @@ func (s *signer) noteReported() {
 		s.sink.Note(state.Note{Key: key, Add: more})
 	}
 	own.kinds, own.asked = own.kinds.Or(more).Or(sample.Kinds(s.sink.Noted(key))), s.w.Arrived
-	s.w.Caller.HasReported(s.id, own.kinds)
 }

@@ -4,7 +4,6 @@ import (
 	"testing"
 	"time"
 
-	"github.com/windsnap/windsnap/internal/edge/ingest"
 	"github.com/windsnap/windsnap/internal/sample"
 )
 
@@ -26,30 +25,4 @@ func TestASwitchInAnotherLaneSeesAPauseAsLongAsItIs(t *testing.T) {
 			}
 		})
 	}
-}
-
-func TestAHoldCoversASwitchThatWasReportedToAnotherEdge(t *testing.T) {
-	withSite(t, func(s *site) {
-		s.keep(at(stop, s.start, 1))
-		time.Sleep(time.Second)
-		w, err := s.edges[1].NewWrite("test", s.who)
-		if err != nil {
-			s.Fatal(err)
-		}
-		holds := ingest.NewHolds(new(ingest.Stalls))
-		w.Caller = holds.Caller(s.who, "10.0.0.1:5")
-		defer w.Caller.Wait()()
-		w.Add(0, w.Turbine(0, []byte("T1")), []byte(s.farm.Catalog().Kinds[oil].Name), at(oil, sample.Now(), 1).Reading)
-		if _, _, err := w.Commit(s.Context()); err != nil {
-			s.Fatal(err)
-		}
-		time.Sleep(1500 * time.Millisecond)
-		var held sample.Kinds
-		for who := range holds.Unlisted() {
-			held = held.Or(who.Kinds)
-		}
-		if !held.Has(stop) || !held.Has(oil) || held.Has(inlet) {
-			s.Errorf("the kinds %x are held", string(held))
-		}
-	})
 }

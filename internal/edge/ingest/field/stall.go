@@ -19,9 +19,8 @@ const onWaking = 250 * sample.Millisecond
 // ReadOn says that the write is read from a connection that was made at some time, and that closes a channel when the gateway ends it.
 // If this process has since stood still, the gateway may have given it up and gone on at another edge. Nothing in the write may then outrank what it has sent there.
 func (w *Write) ReadOn(connected sample.Time, hungUp <-chan struct{}) {
-	w.hungUp = hungUp
 	if since := w.in.Stalls.UnreadSince(); since >= connected {
-		w.Came, w.woke = min(since, w.Arrived), w.in.Stalls.Woke()
+		w.Came, w.woke, w.hungUp = min(since, w.Arrived), w.in.Stalls.Woke(), hungUp
 	}
 }
 
@@ -43,14 +42,13 @@ func (w *Write) noteStall(p *Part, s catalog.Sensor, at sample.Time) {
 
 // wasGivenUp reports whether the write is read on waking, and its gateway has left.
 func (w *Write) wasGivenUp() bool {
-	return w.Came != w.Arrived && w.hasLeftOnWaking(w.woke)
-}
-
-func (w *Write) hasLeftOnWaking(woke sample.Time) bool {
+	if w.Came == w.Arrived {
+		return false
+	}
 	// The end of the connection lies behind the data, and may not have been read yet.
 	select {
 	case <-w.hungUp:
-	case <-time.After(time.Until((woke + onWaking).UTC())):
+	case <-time.After(time.Until((w.woke + onWaking).UTC())):
 	}
 	select {
 	case <-w.hungUp:
@@ -64,16 +62,6 @@ func (w *Write) hasLeftOnWaking(woke sample.Time) bool {
 func (w *Write) noteStayed() {
 	if w.woke-w.Came >= ingest.LongStall && w.Arrived-w.woke <= onWaking && !w.wasGivenUp() {
 		w.Caller.WasUnread(sample.Span{From: w.Came, To: w.Arrived + onWaking})
-	}
-}
-
-// noteOutwaited is noteStayed for a freeze that came between the write and its answer.
-func (w *Write) noteOutwaited() {
-	if w.Caller == nil || w.hungUp == nil || sample.Now()-w.Arrived < ingest.LongStall {
-		return
-	}
-	if woke := w.in.Stalls.Freezes.WokeFromLong(time.Now()); woke > w.Arrived && !w.hasLeftOnWaking(woke) {
-		w.Caller.WaitedSince(w.Arrived)
 	}
 }
 

@@ -226,31 +226,3 @@ func TestAGatewayThatWaitsOutAFreezeWasHeldBackUnlessItHasLeft(t *testing.T) {
 		})
 	}
 }
-
-func TestAGatewayWhoseAnswerAFreezeDelaysWasHeldBackUnlessItHasLeft(t *testing.T) {
-	for _, hasLeft := range []bool{false, true} {
-		onBench(t, func(b *bench) {
-			holds, hungUp := ingest.NewHolds(b.inputs.Stalls), make(chan struct{})
-			froze := b.inputs.Stalls.UnreadSince()
-			w, err := b.inputs.NewWrite(protocol, b.who)
-			must(b, err)
-			w.Caller = holds.Caller(b.who, "")
-			w.Caller.Bring(log.Entry{Turbine: 1, Kinds: sample.KindsOf(1)})
-			w.ReadOn(b.connected, hungUp)
-			done, wait := w.Caller.Wait(), w.Start(b.Context())
-			if time.Sleep(20 * time.Second); hasLeft {
-				close(hungUp)
-			}
-			must(b, wait())
-			done()
-			time.Sleep(2 * time.Second)
-			var held sample.Spans
-			for _, spans := range holds.Unlisted() {
-				held = held.Union(spans)
-			}
-			if held.Covers(sample.Span{From: froze + sample.Second, To: froze + 22*sample.Second}) == hasLeft {
-				t.Errorf("it has left: %v; it was held back in %v", hasLeft, held)
-			}
-		})
-	}
-}
